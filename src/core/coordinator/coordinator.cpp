@@ -246,6 +246,7 @@ GroupView Coordinator::build_view() const {
                  .lease_duration = services_.groups.get_longest_lease(),
                  .was_refused = mover_.was_refused_within(2 * kMoveTimeout),
                  .rank_limit = committed_table_.rank_limit};
+  view.is_switching = mover_.is_switching() && view.holder.find_binding(BindingState::kDraining) != nullptr;
   if (view.holder.is_root()) view.full_levels = allocator_.get_full_levels();
   view.holder.merge_deadlines(table_.holder);
   return view;

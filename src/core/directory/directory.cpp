@@ -107,6 +107,7 @@ void Directory::handle_message(DirectMessage message, Transport transport) {
   if (message.query && message.query->target == get_id()) resolver_.handle_query(*message.query);
   if (message.update && !locator_monitor_.is_premature(*message.update))
     resolver_.handle_update(*message.update, transport);
+  if (message.update) move_notifier_.handle_update(message.update->get_owner());
   if (message.clone_hint) clone_detector_.handle_hint(*message.clone_hint);
   if (message.correspondents_owner == get_id()) recovery_.handle_correspondents(message.correspondents);
 }
@@ -169,16 +170,46 @@ void Directory::handle_stall() {
     schedule_clone_search(get_network_node_count());
 }
 
+std::optional<BlockMove> Directory::find_block_move() const {
+  const std::vector<GroupAddress>& addresses = groups_.get_own_addresses();
+  // An export shows that some members may be cut off from their block.
+  if (addresses.size() != 2 ||
+      addresses[1].prefix.to_ipv6().address != endpoint_.signer.get_record().locator ||
+      !groups_.get_global_routes().list_routes(DestinationKind::kExport).empty())
+    return std::nullopt;
+  const GroupAddress& next = addresses[0];
+  const GroupAddress& previous = addresses[1];
+  for (int level = 1; level < kTopLevel; ++level) {
+    const GroupId id = next.group_ids.at(level - 1);
+    if (id != previous.group_ids.at(level - 1) ||
+        next.prefix.get_position(level - 1) != previous.prefix.get_position(level - 1))
+      break;
+    if (is_switching(id))
+      return BlockMove{id, previous.prefix.get_ancestor(level).to_ipv6(),
+                       next.prefix.get_ancestor(level).to_ipv6()};
+  }
+  return std::nullopt;
+}
+
+bool Directory::is_switching(GroupId id) const {
+  const Membership* group = groups_.find_group(id);
+  return group != nullptr && group->view.is_switching;
+}
+
 void Directory::observe_groups() {
+  if (const GroupId id = move_notifier_.get_switching_group(); id != 0 && !is_switching(id))
+    move_notifier_.start_translation();
   const std::optional<Prefix> own_locator = find_own_locator(groups_);
   if (!own_locator) return;
   const Ipv6Address locator = own_locator->to_ipv6().address;
   if (locator != endpoint_.signer.get_record().locator) {
     const std::uint32_t mover_count = count_movers(*own_locator);
+    const std::optional<BlockMove> block_move = find_block_move();
     endpoint_.signer.set_locator(locator);
     const std::vector<GroupAddress>& addresses = groups_.get_own_addresses();
     move_notifier_.start_updates(
-        !addresses.empty() && addresses.back().prefix.network_id != own_locator->network_id, mover_count);
+        !addresses.empty() && addresses.back().prefix.network_id != own_locator->network_id, mover_count,
+        block_move);
     schedule_placement();
   }
   for (const GroupAddress& address : groups_.get_own_addresses())

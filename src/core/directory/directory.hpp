@@ -69,6 +69,10 @@ class Directory {
   /// Returns whether the daemon `incarnation` has a working route in this node's level 1 group.
   [[nodiscard]] bool is_group_member(Incarnation incarnation) const;
   void handle_answer(const DirectMessage& message);
+  /// Returns the move that explains the new preferred locator, if the other members translate it. Call while
+  /// the record has the previous one.
+  [[nodiscard]] std::optional<BlockMove> find_block_move() const;
+  [[nodiscard]] bool is_switching(GroupId id) const;
   /// Estimates how many nodes change their locators when this one changes to `locator`.
   [[nodiscard]] std::uint32_t count_movers(const Prefix& locator) const;
   /// Call while `group_ids_` are those of the previous network.

@@ -9,14 +9,26 @@ constexpr Duration kBatchInterval = 5ms;
 
 }  // namespace
 
-void MoveNotifier::start_updates(bool has_changed_network, std::uint32_t mover_count) {
+void MoveNotifier::start_updates(bool has_changed_network, std::uint32_t mover_count,
+                                 const std::optional<BlockMove>& block_move) {
   max_first_timeout_ = has_changed_network ? kMaxFirstMergeUpdateTimeout : kMaxFirstUpdateTimeout;
   max_hold_ = has_changed_network ? kMaxMergeDrainHold : kMaxDrainHold;
   move_uptime_ = endpoint_.signer.get_uptime(context_.now);
-  pending_.clear();
+  const Updates unacknowledged = std::exchange(pending_, {});
   send_times_.clear();
   flight_ends_.clear();
-  for (const StableId id : resolver_.list_correspondents()) add_correspondent(id, context_.now);
+  skipped_ids_.clear();
+  // A translation applies to the locators that the previous move has left.
+  const bool is_translatable = block_move && !block_move_;
+  if (is_translatable) block_move_ = block_move;
+  for (const StableId id : resolver_.list_correspondents()) {
+    if (is_translatable && resolver_.is_in_block(id, *block_move) && endpoint_.keys.has_key(id) &&
+        !unacknowledged.contains(id)) {
+      skipped_ids_.insert(id);
+    } else {
+      add_correspondent(id, context_.now);
+    }
+  }
   // An answer has no acknowledgment, which would pass for that of the other incarnation.
   for (const Ipv6Address& locator : resolver_.list_displaced_requesters())
     endpoint_.send_datagram(locator, {.answer = endpoint_.signer.get_record()}, Transport::kBoth);
@@ -26,9 +38,34 @@ void MoveNotifier::start_updates(bool has_changed_network, std::uint32_t mover_c
   update_drain_hold();
 }
 
+void MoveNotifier::start_translation() {
+  untranslated_ids_ = resolver_.list_correspondents();
+  resolver_.translate_late_answers(*block_move_);
+  next_translation_ = context_.now;
+}
+
+// The host installs the routes of a batch before the next poll, so an empty batch ends the hold.
+void MoveNotifier::translate_batch() {
+  if (untranslated_ids_.empty()) {
+    block_move_.reset();
+    next_translation_ = kNever;
+    context_.request_pass();
+    return;
+  }
+  for (int count = 0; count < kBatchSize && !untranslated_ids_.empty(); ++count) {
+    resolver_.translate_entry(untranslated_ids_.back(), *block_move_);
+    untranslated_ids_.pop_back();
+  }
+  next_translation_ = context_.now;
+}
+
+void MoveNotifier::handle_update(StableId id) {
+  if (skipped_ids_.erase(id) != 0 && resolver_.find_locator(id)) add_correspondent(id, context_.now);
+}
+
 void MoveNotifier::add_correspondent(StableId id, Instant start_time) {
   if (is_full()) return;
-  next_batch_ = std::min(get_next_deadline(), start_time);
+  next_batch_ = pending_.empty() ? start_time : std::min(next_batch_, start_time);
   if (pending_
           .try_emplace(id,
                        PendingUpdate{.send_time = start_time, .is_responsive = resolver_.is_responsive(id)})
@@ -186,7 +223,8 @@ void MoveNotifier::handle_relocation(StableId id) {
 
 void MoveNotifier::poll() {
   for (const StableId id : std::exchange(endpoint_.relocated_ids, {})) handle_relocation(id);
-  if (context_.now < get_next_deadline()) return;
+  if (context_.now >= next_translation_) translate_batch();
+  if (pending_.empty() || context_.now < next_batch_) return;
   send_batch();
   update_drain_hold();
 }

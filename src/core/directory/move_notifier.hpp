@@ -1,6 +1,9 @@
 // Sends this node's new record to every correspondent until each acknowledges it. One signature serves all.
 // Meanwhile the node keeps its old locator, so both ends of a connection may move at once.
 // A delay-based window limits the updates in flight, so that they do not overflow the queue of a slow link.
+//
+// The members of a block that moves send each other nothing. Each translates the locators of the others once
+// all have switched. A member that cannot do so sends its record as usual, and gets the other's in return.
 #pragma once
 
 #include <map>
@@ -17,7 +20,13 @@ class MoveNotifier {
       : endpoint_(endpoint), context_(endpoint.context), resolver_(resolver) {}
 
   /// Call when the preferred locator has changed. So may those of `mover_count` nodes, this one included.
-  void start_updates(bool has_changed_network = false, std::uint32_t mover_count = 1);
+  /// With `block_move`, the members of that block wait for a call of start_translation instead.
+  void start_updates(bool has_changed_network = false, std::uint32_t mover_count = 1,
+                     const std::optional<BlockMove>& block_move = {});
+  /// Call once every member of get_switching_group has its new locator.
+  void start_translation();
+  /// Call for each update from `id`.
+  void handle_update(StableId id);
   /// Updates `id` from `start_time` on.
   void add_correspondent(StableId id, Instant start_time);
   /// Updates `id` too if the query that it has answered, sent at the uptime `timestamp`, preceded the move.
@@ -29,9 +38,17 @@ class MoveNotifier {
   void poll();
 
   [[nodiscard]] bool is_full() const { return pending_.size() >= kMaxCorrespondents; }
-  [[nodiscard]] Instant get_next_deadline() const { return pending_.empty() ? kNever : next_batch_; }
-  /// Until this time, correspondents may still send to the previous locator, so no move starts its drain.
-  [[nodiscard]] Instant get_drain_hold_end() const { return drain_hold_end_; }
+  [[nodiscard]] Instant get_next_deadline() const {
+    return std::min(next_translation_, pending_.empty() ? kNever : next_batch_);
+  }
+  /// Until this time, packets may still be sent to a previous locator, so no move starts its drain.
+  [[nodiscard]] Instant get_drain_hold_end() const {
+    return next_translation_ == kNever ? drain_hold_end_ : next_translation_ + kMaxDrainHold;
+  }
+  /// Returns the block whose translation has yet to start, or 0.
+  [[nodiscard]] GroupId get_switching_group() const {
+    return block_move_ && next_translation_ == kNever ? block_move_->group : 0;
+  }
 
  private:
   struct PendingUpdate {
@@ -55,6 +72,7 @@ class MoveNotifier {
   void handle_relocation(StableId id);
   void send_update(StableId id, const Ipv6Address& locator, PendingUpdate& update);
   void send_batch();
+  void translate_batch();
   [[nodiscard]] Instant get_hold_end(StableId id, const PendingUpdate& update) const;
   void update_drain_hold();
 
@@ -65,6 +83,12 @@ class MoveNotifier {
   /// The `send_time` of each pending update, and the `flight_end` of those in flight.
   std::set<std::pair<Instant, StableId>> send_times_;
   std::set<std::pair<Instant, StableId>> flight_ends_;
+  /// No value once all locators are translated.
+  std::optional<BlockMove> block_move_;
+  /// The members that have got no update for the latest move.
+  std::set<StableId> skipped_ids_;
+  std::vector<StableId> untranslated_ids_;
+  Instant next_translation_ = kNever;
   Instant next_batch_{};
   Instant drain_hold_end_{};
   /// The deadline of a locator that expires within kUnspacedUpdatePeriod, if there is one.

@@ -421,7 +421,12 @@ void Resolver::accept_answer(StableId id, Entry& entry, const Answer& answer) {
   entry.next_confirmation = context_.now + context_.random.add_jitter(get_confirm_interval(
                                                entry, answer.record.incarnation != entry.incarnation));
   extend_entry(entry);
+  const auto& [translation_time, move] = last_translation_;
+  // The owner's own word overrides a translation, since a fault may have cut it off from its block.
+  if (entry.is_translated && answer.query_time >= translation_time) entry.sequence = 0;
   accept_record(id, entry, answer.record);
+  if (answer.query_time < translation_time && context_.now < translation_time + kLookupTimeout)
+    translate_entry(id, move);
   if (std::exchange(entry.updating_incarnation, 0) == entry.incarnation)
     send_acknowledgment(answer.record,
                         entry.is_behind_slow_link ? Transport::kRelayed : Transport::kDatagram);
@@ -471,18 +476,11 @@ void Resolver::accept_record(StableId id, Entry& entry, const LocatorRecord& rec
   entry.is_silent = false;
   entry.unrouted_end = {};
   if (record.incarnation == entry.incarnation && record.sequence <= entry.sequence) return;
-  if (entry.locator != record.locator) {
-    endpoint_.output.moved_ids.push_back(id);
-    endpoint_.relocated_ids.push_back(id);
-  }
-  entry.has_claimed_move = false;
-  entry.locator = record.locator;
+  if (entry.locator != record.locator) endpoint_.relocated_ids.push_back(id);
+  entry.is_translated = false;
   entry.incarnation = record.incarnation;
   entry.sequence = record.sequence;
-  store_correspondent(id);
-  endpoint_.proven_correspondents.push_back({id, record.locator});
-  if (entry.lookup) entry.lookup->hint = record.locator;
-  if (entry.route_expiry != kNever || !entry.packets.empty()) install_route(id, entry);
+  set_locator(entry, record.locator);
   for (BufferedPacket& packet : take_packets(entry)) {
     if (context_.now > packet.expiry) {
       ++endpoint_.counters.dropped_packet_count;
@@ -490,6 +488,32 @@ void Resolver::accept_record(StableId id, Entry& entry, const LocatorRecord& rec
       endpoint_.output.packets.push_back(std::move(packet.content));
     }
   }
+}
+
+void Resolver::set_locator(Entry& entry, const Ipv6Address& locator) {
+  if (std::exchange(entry.locator, locator) != locator) endpoint_.output.moved_ids.push_back(entry.id);
+  entry.has_claimed_move = false;
+  store_correspondent(entry.id);
+  endpoint_.proven_correspondents.push_back({entry.id, locator});
+  if (entry.lookup) entry.lookup->hint = locator;
+  if (entry.route_expiry != kNever || !entry.packets.empty()) install_route(entry.id, entry);
+}
+
+void Resolver::translate_entry(StableId id, const BlockMove& move) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return;
+  Entry& entry = found->second;
+  entry.claimed_locator = move.translate_locator(entry.claimed_locator);
+  if (entry.lookup && entry.lookup->hint) entry.lookup->hint = move.translate_locator(*entry.lookup->hint);
+  if (!entry.locator || !move.contains(*entry.locator)) return;
+  entry.is_translated = true;
+  set_locator(entry, move.translate_locator(*entry.locator));
+}
+
+bool Resolver::is_in_block(StableId id, const BlockMove& move) const {
+  const Entry& entry = entries_.at(id);
+  return entry.locator && move.contains(*entry.locator) &&
+         (!entry.has_claimed_move || entry.claimed_locator == move.translate_locator(*entry.locator));
 }
 
 void Resolver::install_route(StableId id, Entry& entry) {

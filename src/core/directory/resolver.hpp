@@ -15,6 +15,7 @@
 #include <memory>
 #include <set>
 
+#include "directory/block_move.hpp"
 #include "directory/endpoint.hpp"
 #include "directory/fair_queue.hpp"
 
@@ -52,6 +53,10 @@ class Resolver {
                      bool is_predecessor_routed = false, std::uint8_t interval_factor = 0);
   /// `transport` has brought `update`, and takes the acknowledgment.
   void handle_update(const LocatorRecord& update, Transport transport = Transport::kDatagram);
+  /// Applies `move`, which every member of the block has completed, to the locators of `id`.
+  void translate_entry(StableId id, const BlockMove& move);
+  /// Applies `move` to the answers that are still in flight.
+  void translate_late_answers(const BlockMove& move) { last_translation_ = {context_.now, move}; }
   /// Starts a lookup unless the result is cached.
   Resolution resolve_id(StableId id);
   /// Like resolve_id, but a lookup asks `hint`, which the owner keeps up to date, and searches only with its
@@ -82,6 +87,8 @@ class Resolver {
   /// Returns the locators of recent requesters that share their address with another incarnation, which has
   /// the entry. They may be clones that use their answer.
   [[nodiscard]] std::vector<Ipv6Address> list_displaced_requesters() const;
+  /// Returns whether `id` has proven a locator in the old prefix of `move`, and claims no other.
+  [[nodiscard]] bool is_in_block(StableId id, const BlockMove& move) const;
   /// Returns the proven incarnation of `id`, or 0.
   [[nodiscard]] Incarnation find_incarnation(StableId id) const;
   /// Returns whether this node has answered that attempt of the query, or one that is as good.
@@ -197,6 +204,8 @@ class Resolver {
     std::uint8_t interval_factor = 1;
     bool is_silent = false;
     bool is_stored = false;
+    /// `locator` is not that of the record `sequence`, but follows from a BlockMove.
+    bool is_translated = false;
     /// An unproven incarnation that has sent an update. Its answer is acknowledged instead.
     Incarnation updating_incarnation = 0;
     /// A query of this correspondent had Query::has_crossed_slow_link set.
@@ -245,6 +254,7 @@ class Resolver {
   void observe_key_change(const Query& query);
   void send_acknowledgment(const LocatorRecord& record, Transport transport);
   void accept_record(StableId id, Entry& entry, const LocatorRecord& record);
+  void set_locator(Entry& entry, const Ipv6Address& locator);
   void install_route(StableId id, Entry& entry);
   void release_buffer(ByteSpan packet);
   std::vector<BufferedPacket> take_packets(Entry& entry);
@@ -274,6 +284,7 @@ class Resolver {
   /// PairwiseKeys::get_agreement_count at the end of the last poll.
   std::uint64_t polled_agreement_count_ = 0;
   bool is_gateway_ = false;
+  std::pair<Instant, BlockMove> last_translation_{Instant::min(), {}};
   RateLimiter search_limiter_ = kSearchRate;
   /// The latest attempt of each lookup that waits for `search_limiter_`.
   FairQueue<Ipv6Address, StableId, Query> pending_searches_;

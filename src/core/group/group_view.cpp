@@ -64,7 +64,7 @@ GroupId derive_group_id(NetworkId network_id, int level) {
 
 bool GroupView::has_same_leases(const GroupView& other) const {
   return id == other.id && is_closed == other.is_closed && lease_duration == other.lease_duration &&
-         holder == other.holder &&
+         is_switching == other.is_switching && holder == other.holder &&
          std::ranges::equal(holder.bindings, other.holder.bindings, {}, &Binding::deadline,
                             &Binding::deadline);
 }

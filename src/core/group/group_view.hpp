@@ -104,6 +104,9 @@ struct GroupView {
   /// Unless 0, the most nodes that count for the NetworkRank of this root: those that it had before the first
   /// remote join. Otherwise a stalled crowd could outgrow and absorb the network that it is waiting for.
   std::uint32_t rank_limit = 0;
+  /// Some members may not have the locator of the active binding yet. When this ends, each translates the
+  /// locators of the others, and a further Switch wave waits for that.
+  bool is_switching = false;
 
   /// Returns whether `other` has the same bindings and deadlines, and the same consequences for a member that
   /// neither coordinates a group nor borders another network.
@@ -114,7 +117,7 @@ struct GroupView {
 
   VENTO_FIELDS(id, version.first, version.second, holder, node_count, free_slot_count, is_sparse,
                kReservedField, is_closed, lease_duration, full_levels, was_refused, kReservedField,
-               rank_limit)
+               rank_limit, is_switching)
 };
 
 struct MembershipSummary {

@@ -2,7 +2,8 @@
 
 namespace vento {
 
-void DrainGuard::begin_switch() {
+void DrainGuard::begin_switch(bool is_block_move) {
+  is_switching_ = is_block_move || is_published_as_switching();
   switch_time_ = context_.now;
   wave_ = 0;
   is_switch_confirmed_ = false;
@@ -14,12 +15,18 @@ bool DrainGuard::poll_switch_wave() {
   if (wave_ != 0) {
     const auto result = waves_.take_result(wave_);
     if (!result) return false;
-    if (!result->has_failed) {
+    if (is_switching_ && !result->has_failed && !result->is_provisional) {
+      is_switching_ = false;
+      wave_ = 0;
+      context_.request_pass();
+    } else if (!result->has_failed) {
       is_switch_confirmed_ = !result->is_provisional;
       has_established_member_ = result->has_established_member;
       return true;
     }
   }
+  // The second wave follows the view that starts the translation.
+  if (!is_switching_ && is_published_as_switching()) return false;
   wave_ = waves_.start_wave({.group = holder_.id,
                              .kind = WaveKind::kSwitch,
                              .required_group = holder_.state.find_binding(BindingState::kActive)->parent,
@@ -50,6 +57,11 @@ bool DrainGuard::has_old_fault_age(Duration age) const {
     return binding.state == BindingState::kDraining && parent != nullptr &&
            groups_.has_fault_age(*parent, age);
   });
+}
+
+bool DrainGuard::is_published_as_switching() const {
+  const Membership* group = holder_.level == 0 ? nullptr : groups_.find_group(holder_.id);
+  return group != nullptr && group->view.is_switching;
 }
 
 bool DrainGuard::can_wait() const {

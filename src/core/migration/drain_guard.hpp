@@ -3,6 +3,7 @@
 //
 //   - every node that routes the old network has acknowledged a route to the new one;
 //   - every connected member prefers the new locator, and has told its correspondents;
+//   - in a block move, every member has then translated the locators of the others;
 //   - the members that were cut off have returned and done the same, or kLostNodeLifetime has passed.
 //
 // The wait ends with the lease, or when the prefix of a failed group has to be given up.
@@ -32,8 +33,9 @@ class DrainGuard {
   void adopt_notification(NetworkNotifier& notifier) { notifier_.adopt_waves(notifier); }
   /// Runs the Notify step again, for a move whose results are unknown.
   void repeat_notification() { notifier_.require_all_changes(); }
-  /// Forgets the previous Switch wave. Call once the holder prefers its new binding.
-  void begin_switch();
+  /// Forgets the previous Switch wave. Call once the holder prefers its new binding. With `is_block_move`,
+  /// the members translate their locators between two Switch waves.
+  void begin_switch(bool is_block_move);
   /// Starts or repeats the Switch wave, and returns whether it has a result, which may be provisional.
   bool poll_switch_wave();
   /// Returns whether nobody depends on the draining bindings any more, except for packets in flight.
@@ -44,9 +46,12 @@ class DrainGuard {
   [[nodiscard]] bool has_old_fault_age(Duration age) const;
   /// See WaveResult::has_established_member. True unless every member has answered.
   [[nodiscard]] bool has_established_member() const { return has_established_member_; }
+  /// See GroupView::is_switching.
+  [[nodiscard]] bool is_switching() const { return is_switching_; }
 
  private:
   [[nodiscard]] bool can_wait() const;
+  [[nodiscard]] bool is_published_as_switching() const;
 
   Context& context_;
   const GroupSet& groups_;
@@ -55,6 +60,8 @@ class DrainGuard {
   NetworkNotifier notifier_;
   Instant switch_time_{};
   WaveId wave_ = 0;
+  /// A new coordinator continues the move of the previous one.
+  bool is_switching_ = is_published_as_switching();
   bool is_switch_confirmed_ = false;
   bool has_established_member_ = true;
   /// The argument of the previous poll.

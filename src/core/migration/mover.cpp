@@ -356,6 +356,15 @@ bool Mover::is_merging() const {
   return order_.reason == MoveReason::kMerge && acquirer_.get_request().network.id != 0;
 }
 
+bool Mover::is_block_move() const {
+  // A part of a split group shares its old prefix with the other part.
+  const bool is_rearranging = order_.reason == MoveReason::kMigrationPath ||
+                              order_.reason == MoveReason::kDivision ||
+                              order_.reason == MoveReason::kCoalescing;
+  return ((holder_.level > 0 && is_merging()) || (holder_.level > 1 && is_rearranging)) &&
+         context_.now >= context_.start_time + kStartupPeriod;
+}
+
 void Mover::poll_drain(std::uint32_t lost_count) {
   if (drain_state_ == DrainState::kNone) return;
   if (!drain_guard_.poll(lost_count)) {
@@ -438,7 +447,7 @@ void Mover::enter_state(State state) {
   }
   if (state == State::kSwitch) {
     drain_state_ = DrainState::kNone;
-    drain_guard_.begin_switch();
+    drain_guard_.begin_switch(is_block_move());
   }
   context_.request_pass();
   if (state == State::kIdle || state == State::kNotify) return;

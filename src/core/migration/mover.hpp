@@ -56,6 +56,8 @@ class Mover {
   [[nodiscard]] bool can_start() const;
   [[nodiscard]] bool is_idle() const { return state_ == State::kIdle && !pending_order_; }
   [[nodiscard]] State get_state() const { return state_; }
+  /// See GroupView::is_switching.
+  [[nodiscard]] bool is_switching() const { return drain_guard_.is_switching(); }
   [[nodiscard]] GroupId get_destination() const { return order_.destination; }
   [[nodiscard]] std::string_view get_step_name() const;
   [[nodiscard]] MoveReason get_reason() const { return order_.reason; }
@@ -107,6 +109,8 @@ class Mover {
   [[nodiscard]] LinkName get_split_link() const {
     return context_.now < daemon_.split_link_expiry ? daemon_.split_link : 0;
   }
+  /// Returns whether a second Switch wave costs less than an update for each pair of members.
+  [[nodiscard]] bool is_block_move() const;
   void enter_state(State state);
 
   Context& context_;
