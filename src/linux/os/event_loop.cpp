@@ -44,7 +44,11 @@ bool EventLoop::dispatch_events(Instant deadline) {
   check_system_call(ready_count, "ppoll");
   previous_wakeup_time_ = wakeup_time_;
   earliest_event_time_ = wakeup_time_ = read_clock();
-  if (wakeup_time_ - kMaxWakeupLatency < now || wakeup_time_ - kMaxWakeupLatency > deadline) report_stall();
+  if (wakeup_time_ - kMaxWakeupLatency < now || wakeup_time_ - kMaxWakeupLatency > deadline)
+    earliest_event_time_ = previous_wakeup_time_;
+  // A stop before this call may have come between the previous ppoll and its reading of the clock.
+  const Instant previous_sleep_time = std::exchange(sleep_time_, now);
+  earliest_stop_time_ = wakeup_time_ - kMaxWakeupLatency < now ? previous_sleep_time : previous_wakeup_time_;
   bool has_other_event = false;
   for (const pollfd& entry : poll_set_) {
     if (entry.revents == 0) continue;

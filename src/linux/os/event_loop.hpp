@@ -30,8 +30,8 @@ class EventLoop {
   [[nodiscard]] bool is_time_slice_over() const;
   /// Returns a lower bound on the time of the events that are being dispatched.
   [[nodiscard]] Instant get_earliest_event_time() const { return earliest_event_time_; }
-  /// Reports that the process was stopped at some time since the previous wakeup.
-  void report_stall() { earliest_event_time_ = previous_wakeup_time_; }
+  /// Reports that the process was stopped at some time since the previous dispatch.
+  void report_stall() { earliest_event_time_ = earliest_stop_time_; }
 
  private:
   struct Watch {
@@ -47,6 +47,9 @@ class EventLoop {
   Instant handler_start_{};
   Instant wakeup_time_{};
   Instant previous_wakeup_time_{};
+  /// When the latest ppoll was called.
+  Instant sleep_time_{};
+  Instant earliest_stop_time_{};
   Instant earliest_event_time_{};
 };
 
