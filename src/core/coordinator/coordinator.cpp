@@ -96,7 +96,11 @@ void Coordinator::poll_state_machines(bool is_shutting_down) {
   // A successor would restart the hold.
   const bool is_deciding = split_detector_.is_undecided() || table_.is_closed != committed_table_.is_closed;
   if (is_deciding && !is_shutting_down) hand_over_delay = kMaxLeaseDuration;
-  voter_manager_.poll(group_, hand_over_delay);
+  // The first voters of a hub's new groups would be its leaves, whose rounds would queue behind the joins.
+  const bool is_filling = context_.has_join_backlog && group_.is_founded_here &&
+                          replica_.get_voters().size() == 1 && !is_shutting_down &&
+                          !context_.has_reached(group_.attach_time + 2 * kMaxJoinTime);
+  if (!is_filling) voter_manager_.poll(group_, hand_over_delay);
   // A successor that is farther away than the quorum never catches up with rounds that follow each other.
   successor_timer_.update(context_, is_round_needed && voter_manager_.is_successor_lagging());
   if (voter_manager_.is_successor_lagging() &&
@@ -120,9 +124,10 @@ void Coordinator::poll_holder() {
 }
 
 void Coordinator::poll_closure() {
-  const bool is_busy = !allocator_.is_idle() || allocator_.has_arriving_holder(kMoveTimeout) ||
-                       (!mover_.is_idle() && table_.slots.empty());
-  unused_timer_.update(context_, split_detector_.count_reachable_children() == 0 && !is_busy);
+  const bool is_unused = split_detector_.count_reachable_children() == 0 && allocator_.is_idle() &&
+                         !allocator_.has_arriving_holder(kMoveTimeout) &&
+                         (mover_.is_idle() || !table_.slots.empty());
+  unused_timer_.update(context_, is_unused);
   // An orphaned slot cannot be reused before it expires, but the children of a closed root move to a new
   // network, in which every slot is free.
   const bool is_blocked = group_.level > 1 && table_.holder.is_root() && allocator_.is_blocked_by_orphan();

@@ -7,6 +7,8 @@ namespace {
 constexpr std::uint32_t kMinTreeSize = 64;
 /// Smaller groups have no spare slots for the errors of a plan, and hubs would connect too many of them.
 constexpr std::size_t kMinGroupCapacity = 16;
+/// A hub answers all admitted leaves in turn, so each round trip of a join takes as long as their sum.
+constexpr std::size_t kMaxAdmittedLeaves = 96;
 
 }  // namespace
 
@@ -39,6 +41,7 @@ void JoinPlanner::poll() {
     if (accepted_offer_.group == 0 && !needs_plan(*ancestry.groups.front())) return;
     begin_plan();
     update_own_groups(ancestry);
+    if (accepted_offer_.group == 0) founded_level_ = 1;
   }
   if (ancestry.is_complete() && backlog_.has_waiting_neighbors() && !add_level(*ancestry.groups.back()))
     assign_neighbors();
@@ -50,12 +53,18 @@ void JoinPlanner::poll() {
   }
 }
 
+bool JoinPlanner::has_group_of_leaves() const {
+  const std::size_t leaf_count = backlog_.get_unplaced_leaves().size();
+  // A smaller group would coalesce.
+  return backlog_.is_active() && leaf_count >= JoinBacklog::kMinSize &&
+         4 * leaf_count > context_.get_capacity(1);
+}
+
 bool JoinPlanner::needs_plan(const Membership& own_group) const {
-  const std::size_t min_leaf_count = std::max(JoinBacklog::kMinSize, context_.get_capacity(1) / 2);
   const SlotDemand demand = backlog_.get_demand();
   if (demand.get_node_count() <= own_group.view.free_slot_count || !context_.has_parent_level(1))
     return false;
-  return (backlog_.is_active() && backlog_.get_unplaced_leaves().size() >= min_leaf_count) ||
+  return has_group_of_leaves() ||
          (demand.get_node_count() >= kMinTreeSize && context_.get_capacity(1) >= kMinGroupCapacity &&
           demand.select_root_level(context_) != 0);
 }
@@ -67,6 +76,7 @@ void JoinPlanner::begin_plan() {
   demand_ = SlotDemand::from_node_count(1);
   founded_level_ = 0;
   network_id_ = 0;
+  if (context_.now >= start_time_ + kMaxJoinTime) start_time_ = context_.now;
   backlog_.begin_offers();
 }
 
@@ -155,18 +165,21 @@ bool JoinPlanner::has_slots(std::size_t index, std::span<const std::uint32_t> co
 
 bool JoinPlanner::place_groups() {
   for (PlannedGroup& group : plan_) {
-    if (group.id != 0 && host_.find_allocator(group.id) != nullptr) {
-      // A coordinator at a leaf would make each request and each quorum round cross the hub twice.
-      groups_.keep_voter(*groups_.find_group(group.id), kRequestTimeout);
-    }
+    // A coordinator at a leaf would make each request and each quorum round cross the hub twice.
+    if (Membership* membership = groups_.find_group(group.id);
+        membership != nullptr && membership->is_founded_here)
+      groups_.keep_voter(*membership, kRequestTimeout);
     const GroupId parent = group.is_placed ? 0 : find_destination(group.parent_index);
     if (parent == 0) continue;
     if (group.id == 0) group.id = host_.found_sibling(group.level);
     MoveOrder order{MoveReason::kJoin, group.id, 0, parent};
     if (groups_.find_group(parent) == nullptr) order.path = {upstream_};
-    order.is_planned = backlog_.is_planned();
+    order.is_planned = true;
     const SiblingProgress progress = host_.place_group(order);
-    if (progress == SiblingProgress::kPending) continue;
+    if (progress == SiblingProgress::kPending) {
+      backlog_.postpone_timeout(start_time_ + kRequestTimeout);
+      continue;
+    }
     if (progress != SiblingProgress::kPlaced) return false;
     host_.find_allocator(group.id)->await_first_holder(kMaxJoinTime);
     group.is_placed = true;
@@ -183,10 +196,15 @@ GroupId JoinPlanner::find_destination(std::size_t index) const {
 
 void JoinPlanner::make_offers() {
   for (std::size_t index = 0; index < plan_.size(); ++index) {
-    const GroupId group = plan_[index].neighbors.empty() || network_id_ == 0 ? 0 : find_destination(index);
+    std::vector<NeighborId>& neighbors = plan_[index].neighbors;
+    const GroupId group = neighbors.empty() || network_id_ == 0 ? 0 : find_destination(index);
     if (group == 0) continue;
-    for (const NeighborId neighbor : std::exchange(plan_[index].neighbors, {}))
+    std::erase_if(neighbors, [&](NeighborId neighbor) {
+      if (backlog_.count_admitted_leaves() >= kMaxAdmittedLeaves && backlog_.is_arriving_leaf(neighbor))
+        return false;
       backlog_.add_offer(neighbor, group);
+      return true;
+    });
   }
 }
 

@@ -35,6 +35,8 @@ class JoinPlanner {
   [[nodiscard]] bool is_founding() const { return own_index_.has_value(); }
   /// Returns that group once it can be joined, and otherwise 0.
   GroupId take_own_group();
+  /// Returns whether enough leaves wait to get a group of their own.
+  [[nodiscard]] bool has_group_of_leaves() const;
   void poll();
 
  private:
@@ -90,6 +92,8 @@ class JoinPlanner {
   /// The level-1 group that this node is going to join.
   std::optional<std::size_t> own_index_;
   NetworkId network_id_ = 0;
+  /// That of the first of a series of plans, so that the leaves do not wait for each in turn.
+  Instant start_time_ = Instant::min();
   /// After a failure, the neighbors join without offers until this time.
   Instant retry_time_{};
 };

@@ -157,7 +157,9 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
     if (scope != nullptr) scope->apply_update(neighbor, std::move(update));
   }
   // The neighbor may now depend on this node for a renewal that was not flooded.
-  if (!message->updates.empty() && lacks_view(neighbor)) links_.request_batched_transmission(neighbor);
+  // Or it may have turned out to be a voter.
+  if (!message->updates.empty() && (lacks_view(neighbor) || (is_returning_hub() && is_voter(neighbor))))
+    links_.request_batched_transmission(neighbor);
   // Ignoring further routes would lose them permanently, and the waves behind them would still succeed.
   if (!message->updates.empty() && get_route_size(neighbor) > kMaxNeighborRouteSize)
     links_.abort_adjacency(neighbor);
@@ -270,13 +272,28 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
   return encode_message(message);
 }
 
+bool Gossip::is_returning_hub() const {
+  return context_.has_join_backlog && !daemon_.is_restarted && groups_.get_own_state().bindings.empty();
+}
+
+bool Gossip::is_voter(NeighborId neighbor) const {
+  const Destination voter{DestinationKind::kVoter, links_.get_neighbor(neighbor).incarnation};
+  return std::ranges::any_of(groups_.list_shared_groups(neighbor), [&](const Membership* group) {
+    return group->routes.has_candidate(voter, neighbor);
+  });
+}
+
 bool Gossip::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates) {
+  const SharedGroups shared_groups = groups_.list_shared_groups(neighbor);
+  const bool awaits_election = is_returning_hub() && !shared_groups.empty() &&
+                               groups_.get_summaries().at(neighbor).is_leaf && !is_voter(neighbor);
   std::size_t size = 0;
   return !groups_.is_synchronizing() &&
          groups_.get_global_routes().collect_updates(neighbor, updates, size) &&
-         std::ranges::all_of(groups_.list_shared_groups(neighbor), [&](Membership* group) {
+         std::ranges::all_of(shared_groups, [&](Membership* group) {
            // The waves of a new root reach a leaf before it has attached, so they could not release these.
-           return group->routes.collect_updates(neighbor, updates, size, group->level == 1);
+           return awaits_election ||
+                  group->routes.collect_updates(neighbor, updates, size, group->level == 1);
          });
 }
 

@@ -94,6 +94,10 @@ class Gossip {
   [[nodiscard]] bool lacks_view(NeighborId neighbor) const;
   /// Returns the sum of RouteScope::Peer::route_size over all scopes.
   [[nodiscard]] std::size_t get_route_size(NeighborId neighbor) const;
+  /// Returns whether this node has rebooted next to many leaves, and has no slot yet. Until then only the
+  /// voters among them get the routes of their groups, so that the elections do not queue behind the others.
+  [[nodiscard]] bool is_returning_hub() const;
+  [[nodiscard]] bool is_voter(NeighborId neighbor) const;
   /// Appends one batch of routes. Returns false if some did not fit.
   bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates);
   void collect_views(NeighborId neighbor, Instant remote_now, std::vector<GroupView>& views);

@@ -113,7 +113,10 @@ void GroupSet::accept_view(GroupView view, NeighborId source) {
                           std::ranges::find(anchors, neighbor, &Route::next_hop) != anchors.end() &&
                           group->view.is_routine_renewal(previous, context_.now + kMinUnfloodedLease);
     if (neighbor == source || can_wait) continue;
-    if (is_deferrable && group->routes.is_stub(neighbor)) {
+    // A leaf whose routes are withheld gets the view together with them.
+    const bool is_withheld =
+        context_.has_join_backlog && !peer.is_complete && peer.export_filter == ExportFilter::kNone;
+    if (is_withheld || (is_deferrable && group->routes.is_stub(neighbor))) {
       defer_transmission(context_, links_, neighbor);
     } else {
       links_.request_transmission(neighbor);
@@ -308,7 +311,11 @@ void GroupSet::poll() {
   own_addresses_.poll();
   admit_exports(memberships_, global_routes_);
   originate_routes();
+  const bool had_backlog = join_backlog_.is_active();
   join_backlog_.poll(neighbor_count, get_ancestry(context_.self).network.id, !own_state_.bindings.empty());
+  if (had_backlog == join_backlog_.is_active()) return;
+  ++shared_version_;
+  context_.request_pass();
 }
 
 void GroupSet::derive_state(Membership& group) {

@@ -25,6 +25,7 @@ void JoinBacklog::update_arrival(NeighborId neighbor, const NodeSummary& summary
   if (has_arrived) arriving_neighbors_.erase(neighbor);
   if (has_arrived || !summary.is_leaf) {
     arriving_leaves_.erase(neighbor);
+    admitted_leaves_.erase(neighbor);
   } else {
     arriving_leaves_.insert(neighbor);
   }
@@ -32,7 +33,7 @@ void JoinBacklog::update_arrival(NeighborId neighbor, const NodeSummary& summary
 
 void JoinBacklog::remove_neighbor(NeighborId neighbor) {
   for (NeighborSet* neighbors :
-       {&arriving_neighbors_, &arriving_leaves_, &unplaced_leaves_, &demanding_neighbors_})
+       {&arriving_neighbors_, &arriving_leaves_, &admitted_leaves_, &unplaced_leaves_, &demanding_neighbors_})
     neighbors->erase(neighbor);
   offers_.erase(neighbor);
 }
@@ -83,7 +84,7 @@ std::pair<NeighborId, SlotDemand> JoinBacklog::take_largest_demand() {
     if (largest.first == 0 || demand.get_node_count() > largest.second.get_node_count())
       largest = {neighbor, demand};
   }
-  if (largest.first == 0) largest = {*unplaced_leaves_.rbegin(), SlotDemand::from_node_count(1)};
+  if (largest.first == 0) largest = {*unplaced_leaves_.begin(), SlotDemand::from_node_count(1)};
   unplaced_leaves_.erase(largest.first);
   demanding_neighbors_.erase(largest.first);
   offers_[largest.first] = 0;
@@ -94,12 +95,14 @@ void JoinBacklog::add_offer(NeighborId neighbor, GroupId group) {
   const auto offer = offers_.find(neighbor);
   if (offer == offers_.end()) return;
   offer->second = group;
+  if (arriving_leaves_.contains(neighbor)) admitted_leaves_.insert(neighbor);
   changed_offers_.insert(neighbor);
   progress_time_ = offer_time_ = context_.now;
 }
 
 void JoinBacklog::end_offers() {
   if (!std::exchange(makes_offers_, false)) return;
+  admitted_leaves_.clear();
   for (const auto& [neighbor, group] : std::exchange(offers_, {}))
     add_waiting_neighbor(neighbor, summaries_.at(neighbor));
   for (const NeighborSet* neighbors : {&unplaced_leaves_, &demanding_neighbors_}) {

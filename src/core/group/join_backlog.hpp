@@ -33,6 +33,11 @@ class JoinBacklog {
   /// Has no effect if `neighbor` no longer needs an offer.
   void add_offer(NeighborId neighbor, GroupId group);
   void end_offers();
+  /// The timeouts of the backlog and the offers count from `time`, unless there is progress before.
+  void postpone_timeout(Instant time) {
+    progress_time_ = std::max(time, progress_time_);
+    offer_time_ = std::max(time, offer_time_);
+  }
   /// Sets JoinOffer::root_level of all offers.
   void set_root_level(int level) { root_level_ = static_cast<std::uint8_t>(level); }
   /// The next offers continue the plan of the whole tree of the founder election, if `is_covering`.
@@ -44,6 +49,11 @@ class JoinBacklog {
   [[nodiscard]] bool makes_offers() const { return makes_offers_; }
   /// See NodeSummary::is_planned.
   [[nodiscard]] bool is_planned() const { return context_.now < plan_end_; }
+  [[nodiscard]] bool is_arriving_leaf(NeighborId neighbor) const {
+    return arriving_leaves_.contains(neighbor);
+  }
+  /// Returns how many leaves have an offer, and are not in this node's network yet.
+  [[nodiscard]] std::size_t count_admitted_leaves() const { return admitted_leaves_.size(); }
   [[nodiscard]] std::uint8_t get_root_level() const { return root_level_; }
   [[nodiscard]] bool has_waiting_neighbors() const {
     return !unplaced_leaves_.empty() || !demanding_neighbors_.empty();
@@ -65,6 +75,8 @@ class JoinBacklog {
   /// The neighbors that have not been in this node's network yet, and the leaves among them.
   NeighborSet arriving_neighbors_;
   NeighborSet arriving_leaves_;
+  /// The arriving leaves that have had an offer.
+  NeighborSet admitted_leaves_;
   NeighborSet unplaced_leaves_;
   /// The other waiting neighbors, whose summaries have a demand.
   NeighborSet demanding_neighbors_;

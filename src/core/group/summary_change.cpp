@@ -23,6 +23,7 @@ SummaryChange::SummaryChange(const NodeSummary& previous, const NodeSummary& cur
       if (is_in_both) group.free_slot_count = other->free_slot_count;
       if (is_in_both && group == *other) continue;
       if (!contains(changed_groups_, group.id)) changed_groups_.push_back(group.id);
+      if (!is_in_both && &first == &current) added_groups_.push_back(group.id);
       has_changed_joinable_group_ |= group.is_joinable;
       has_new_upper_group_ |= !is_in_both && &first == &current && group.level > 1;
     }
@@ -35,6 +36,13 @@ Urgency SummaryChange::get_urgency(const NodeSummary& neighbor, std::optional<Gr
   const auto is_shared = [&](GroupId id) { return neighbor.find_membership(id) != nullptr; };
   // An offer brings the current summary.
   if (offer) return *offer != 0 && has_new_network_ ? Urgency::kImmediate : Urgency::kNone;
+  // A leaf that is in a group of a hub with a backlog acts only on the routes, which bring the summary.
+  if (!has_common_change_ && !has_new_network_ && current_.has_join_backlog && neighbor.is_leaf &&
+      !neighbor.is_unplaced_leaf() && std::ranges::none_of(added_groups_, is_shared) &&
+      std::ranges::any_of(neighbor.memberships, [&](const MembershipSummary& group) {
+        return current_.find_membership(group.id) != nullptr;
+      }))
+    return Urgency::kDeferred;
   if (has_common_change_ || std::ranges::any_of(changed_groups_, is_shared)) return Urgency::kImmediate;
   // The leaves of a hub with a backlog have left the election to it.
   const bool has_left_election =

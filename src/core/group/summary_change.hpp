@@ -26,6 +26,7 @@ class SummaryChange {
   const NodeSummary& current_;
   /// The groups that were added or removed, or have changed in more than their free slots.
   std::vector<GroupId> changed_groups_;
+  std::vector<GroupId> added_groups_;
   /// A field has changed that no other member covers.
   bool has_common_change_ = false;
   bool has_new_network_ = false;

@@ -99,6 +99,10 @@ void Bootstrap::poll() {
     return;
   }
   if (!groups_.get_join_backlog().makes_offers()) election_.update_demand();
+  // The leaves of a hub may appear after its request, which then waits for a needless division.
+  if (mover_.get_state() == Mover::State::kCommit && committees_.get_join_planner().has_group_of_leaves() &&
+      find_parent_target(select_target()))
+    mover_.cancel_request();
   if (mover_.is_idle() && groups_.find_group(founded_group_) == nullptr && !try_reclaim()) poll_join();
 }
 
@@ -108,8 +112,7 @@ void Bootstrap::poll_join() {
     if (const GroupId group = planner.take_own_group()) join_group(group, {});
     return;
   }
-  auto target =
-      select_join_target(groups_, links_, 0, hint_ ? hint_->get_group() : 0, mover_.get_destination());
+  auto target = select_target();
   const auto offered_target = find_offered_target(target);
   if (offered_target) target = offered_target;
   if (!target) {
@@ -138,6 +141,11 @@ void Bootstrap::poll_join() {
     found_network();
     return;
   }
+  if (const auto parent = offered_target ? std::nullopt : find_parent_target(target)) {
+    has_accepted_offer_ = true;
+    planner.accept_offer({parent->group->id, kTopLevel}, parent->group->level, parent->neighbor);
+    return;
+  }
   if (offered_target) {
     has_accepted_offer_ = true;
     groups_.get_join_backlog().set_tree_coverage(target->summary->is_planned);
@@ -159,6 +167,21 @@ std::optional<JoinTarget> Bootstrap::find_offered_target(const std::optional<Joi
     return std::nullopt;
   const NeighborInfo& info = links_.get_neighbor(election_.get_boot_state().upstream);
   return JoinTarget{info.incarnation, upstream, group, info.round_trip_time, info.interface_index};
+}
+
+std::optional<JoinTarget> Bootstrap::select_target() const {
+  return select_join_target(groups_, links_, 0, hint_ ? hint_->get_group() : 0, mover_.get_destination());
+}
+
+std::optional<JoinTarget> Bootstrap::find_parent_target(std::optional<JoinTarget> best) const {
+  if (!best || best->group->free_slot_count > 0 || has_accepted_offer_ || groups_.has_inherited_locators() ||
+      !committees_.get_join_planner().has_group_of_leaves())
+    return std::nullopt;
+  for (const MembershipSummary& group : best->summary->memberships) {
+    best->group = &group;
+    if (group.level == 2 && group.is_preferred) return best;
+  }
+  return std::nullopt;
 }
 
 bool Bootstrap::is_awaiting_offer(const JoinTarget& target) const {

@@ -66,6 +66,9 @@ class Bootstrap {
   void poll_join();
   /// Returns the group that the upstream neighbor offers, unless `best` is in another network.
   [[nodiscard]] std::optional<JoinTarget> find_offered_target(const std::optional<JoinTarget>& best) const;
+  /// Returns the parent of the group of `best`, if that is full and this hub needs a group for its leaves.
+  [[nodiscard]] std::optional<JoinTarget> find_parent_target(std::optional<JoinTarget> best) const;
+  [[nodiscard]] std::optional<JoinTarget> select_target() const;
   /// Returns whether an offer is on its way, so that this node would take a planned slot at `target`.
   [[nodiscard]] bool is_awaiting_offer(const JoinTarget& target) const;
   void join_group(GroupId group, Path path);

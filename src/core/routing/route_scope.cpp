@@ -595,7 +595,9 @@ bool RouteScope::is_deferrable(Destination destination, const Entry& entry, cons
                                Metric metric) const {
   if (destination.kind == DestinationKind::kChild)
     return coordinator_ != nullptr || context_.has_join_backlog;
-  // A stub has no other path to compare with.
+  // A stub originates its own network, and has no other path to compare with.
+  if (destination.kind == DestinationKind::kNetwork && context_.has_join_backlog)
+    return best != nullptr && (entry.best || best->next_hop == 0);
   if (destination.kind == DestinationKind::kNetwork)
     return best != nullptr && entry.best && best->value == entry.best->value &&
            !entry.best->is_last_resort() && metric < to_fine_cost(kFallbackCost, 0);
