@@ -36,3 +36,17 @@ client recovers only as its entries expire.
 
 A shared next hop gives all tunnel routes one entry. Resolutions on a real link are bounded by a set of 256 destinations. A scan of 600 addresses left 528 entries, twice what
 was expected: each solicitation takes one for its multicast group.
+
+## Other triggers
+
+Tried once each with real daemons, after the fixes.
+
+| Kind | Tried | Result |
+|---|---|---|
+| A host without the key sends into the tunnel | Fragments, a destination option, and the gateway's stable, link-local and multicast address | Nothing passed |
+| An announcement overlaps a subnet | An equal and an enclosing prefix; a peer address, an on-link route, `noprefixroute`, an uplink, no carrier, and a subnet added later | The router kept its subnet |
+| A relay's settings | `accept-prefixes` without `default`; `no-stable-address` | Failover in 1.4 and 1.6 s |
+| Scans | Another IPv4 and IPv6 subnet of the home, locators, leases and the gateway's uplink | Each limit held |
+| Own packets | The entries of a home and its gateway during a pause of the gateway's daemon | The clients' echo requests took entries at the gateway, which a client over its share would not get. Fixed |
+
+A node's own echo requests to a gateway or a health check host still take an entry. Other firewalls admit their replies by it.

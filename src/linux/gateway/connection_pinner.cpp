@@ -265,7 +265,7 @@ void ConnectionPinner::apply_change(bool is_ipv4, const GatewaySlots& slots) {
   // What a previous daemon has not released stays. The new table's counters are 0.
   if (slots.has_former_gateway &&
       (!state_ || (is_new_gateway ? slots.is_voluntary : retention.has_value()))) {
-    retention.emplace();
+    retention = Retention{};
   } else if (std::exchange(retention, std::nullopt) || is_new_gateway) {
     release_connections(is_ipv4, slots);
   }
