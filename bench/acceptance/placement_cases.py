@@ -47,11 +47,18 @@ def _play_crowd(
     crowd_ratio: float = _CROWD_RATIO,
 ) -> tuple[Run, Document]:
     crowd_size = round(crowd_ratio * node_count)
+    flow_count = 8
     scenario = trial.generate_scenario(
-        "crowd", shape=shape, nodes=node_count, crowd_size=crowd_size, hub_count=hub_count, flow_count=8
+        "crowd",
+        shape=shape,
+        nodes=node_count,
+        crowd_size=crowd_size,
+        hub_count=hub_count,
+        flow_count=flow_count,
     )
     # The generator draws uneven rates, but every flow needs 1,000 packets while the crowd joins.
-    for flow in scenario["flows"]:
+    # The flows of the load profile follow these, and keep their rates.
+    for flow in scenario["flows"][:flow_count]:
         flow["rate_pps"] = 400
     run = trial.start_run(scenario, settings)
     run.play_events(scenario)
@@ -60,7 +67,7 @@ def _play_crowd(
     trial.add_measurement("mover_probe_count", report["mover_probe_count"])
     trial.add_measurement("mover_probe_failure_count", report["mover_probe_failure_count"], "= 0")
     trial.add_measurement("worst_flow_loss_percent", report["worst_flow_loss_percent"], "< 0.1")
-    packet_count = min(flow["migration_sent_count"] for flow in report["flows"])
+    packet_count = min(flow["migration_sent_count"] for flow in report["flows"][:flow_count])
     trial.add_measurement("packets_per_flow_during_moves", packet_count, ">= 1000", needs_full_size=True)
     first_start_s = run.view.start_times[scenario["events"][0]["nodes"][0]]
     report["start_interval_s"] = report["last_event_s"] - first_start_s

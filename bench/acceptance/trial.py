@@ -45,6 +45,8 @@ class Trial:
     shard_index: int = 0
     # See `vento-sim generate --link-profile`.
     link_profile: str = "radio"
+    # See `vento-sim generate --load-profile`.
+    load_profile: str = "light"
     measurements: list[Measurement] = field(default_factory=list)
     violations: list[str] = field(default_factory=list)
     # What the checker could not judge. These miss no target.
@@ -55,7 +57,8 @@ class Trial:
         self.random = random.Random(self.seed)
 
     def generate_scenario(self, kind: str, **options: object) -> Document:
-        return generate_scenario(kind, self.seed, link_profile=self.link_profile, **options)
+        profiles = {"link_profile": self.link_profile, "load_profile": self.load_profile}
+        return generate_scenario(kind, self.seed, **profiles, **options)
 
     def start_run(self, scenario: Document, settings: Settings = Settings()) -> Run:
         """The run lasts until `resources` is closed."""
