@@ -63,9 +63,13 @@ def build_stalling_ring():
     }
 
 
+def read_report(tmp_path, seed):
+    return json.loads((tmp_path / f"report-{seed}.json").read_text())
+
+
 def count_loops(list_violations, tmp_path, scenario, seed):
     list_violations(scenario, seed)
-    return json.loads((tmp_path / f"report-{seed}.json").read_text())["loop_count"]
+    return read_report(tmp_path, seed)["loop_count"]
 
 
 def test_stalled_links_cause_no_loop(list_violations, tmp_path):
@@ -79,6 +83,18 @@ def test_long_stalls_of_links_cause_no_loop(list_violations, tmp_path):
     scenario["simulator"] = {"group_sizes": 6 * [6], "link_stall_s": 2}
     for seed in range(1, 5):
         assert count_loops(list_violations, tmp_path, scenario, seed) == 0
+
+
+def test_stalls_of_4_s_lose_no_packet_and_renumber_nobody(list_violations, tmp_path):
+    scenario = generate_cold_start(1, "--nodes 100 --flow-count 50 --duration-s 25")
+    scenario["simulator"] = {"link_stall_s": 4}
+    list_violations(scenario, 1)
+    report = read_report(tmp_path, 1)
+    assert [report[name] for name in ("undelivered_packet_count", "renumbered_count", "loop_count")] == [
+        0,
+        0,
+        0,
+    ]
 
 
 @mark_known_issue("flows lose packets in the merges after a mesh-wide stall", is_intermittent=True)
@@ -108,14 +124,12 @@ def test_cold_start_on_slow_links_converges_in_time(list_violations):
             assert violations == []
 
 
-@mark_known_issue("routes loop for over 1 s in a cold start if every link is slow", is_intermittent=True)
-def test_cold_start_on_slow_links_breaks_no_route(list_violations):
+def test_cold_start_on_slow_links_breaks_no_route(list_violations, tmp_path):
     arguments = "--shape rooftops --nodes 200 --flow-count 0 --duration-s 1"
     for seed in range(1, 7):
         scenario = generate_cold_start(seed, arguments, **SLOW_LINK)
-        violations = list_violations(scenario, seed, "group_connectivity")
-        with expect_known_issue():
-            assert violations == []
+        assert list_violations(scenario, seed, "group_connectivity") == []
+        assert read_report(tmp_path, seed)["loop_count"] == 0
 
 
 @mark_known_issue("faults behind a filled 64 kbit/s link break routes and flows", is_intermittent=True)
