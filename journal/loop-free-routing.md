@@ -85,15 +85,6 @@ kind without CPU limits. 0.3.0 fails about 3 in 8,000, so this sample shows only
 | A mover that was paused for 5 s switched before its prefix was routed | The members' results had stopped waiting after 1 s | Confirm waits for the mover's own prefix. A longer wait for every route would delay unrelated moves |
 | The table took a fifth of a cold start | Every message evaluated every entry | Only changed prefixes are evaluated |
 
-## Open, in order
+## Open
 
-1. **Waves wait for unrelated routes,** for up to 1 s. In cold starts of 3,700 real daemons, 18 to 27% of the Confirm waves of single nodes ended after 1 to 1.5 s instead of 1 to 2%, and two of three had not settled after 35 s; see [peak-merge-table.md](peak-merge-table.md). That this wait is the cause is inferred. Each wave should wait only for the prefixes that it confirms, as Confirm now does in addition.
-2. **Slow links.** Offers go to every member and are then released, and bounded requests are not batched. Try neither on a slow or unmeasured link. A cold start of 80 nodes in groups of 8 and 4, whose rates were not yet measured, took 2.2 to 4.5 s instead of 1.5 to 2.2 s (6 seeds): permits waited in the pacers.
-3. **A reboot** within the lifetime of the old adjacencies can loop until each former user has heard the new daemon. `ventod` forwards only the frames of its neighbors, which should close most of that; the simulator does not model it. A reboot also changes the link-local address, so `voids_permits` misses the old routes: a ring of real daemons looped for 101 ms. Peers should be found by MAC address.
-4. **Stalls still cause brief drops,** and so violations of `route_convergence`, because the *selection* passes through states without a route. They are not traced.
-5. A hub failure needs a request to the owner's coordinator when a part changes from its default hop to an outside route. That may be the longer worst outage.
-6. A permit or release leaves even if the kernel has refused the route. The host has to report that, as it does for locators.
-7. The restart filter stays. The campaign passed without its postponement, but a first upgraded router has only neighbors without permits. Route holds and stale routes stay as well, as parts of the selection.
-8. A neighbor with 0.3.0 gets no usage reports, and no query before a switch. Its loops with an upgraded router were not compared with those between two old ones.
-9. Detection is unchanged, and takes about 0.3 s of each failover.
-10. A carrier that flaps every 0.7 s loses more packets: 384 instead of 297 (mean of 8 seeds), and 483 instead of 338 with real daemons. It is not traced.
+See [withdrawn-routes.md](withdrawn-routes.md), which also has the later figures.

@@ -5,6 +5,7 @@
  *
  * The selection is arbitrary, so it covers what moves, default hops and exports select: a node that lacks a
  * new binding or an export has only the shorter prefix, and a default hop is a next hop for that prefix.
+ * A withdrawn route that keeps its next hop is one that is deselected later.
  * Each link is a FIFO queue with any delay. A lost adjacency loses its messages, while packets still pass.
  * A restarted daemon inherits the aggregated routes, and has its neighbors' renewals before it changes one. */
 #include "common.pml"
