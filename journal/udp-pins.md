@@ -25,4 +25,4 @@ Three known effects on IPv4 went with the mark bits: failed connections and a fa
 ## Open
 
 - An IPv6 SYN that is unanswered while a refusal restores the former gateway keeps the wrong slot, so the next change resets that connection. Before, that applied only to a return to slot 0. This is from the code, and has no test.
-- After a downgrade, 0.3.0 does not know the IPv4 connections that were opened before it. Its next failover leaves their UDP flows with the old lease until they pause.
+- After a downgrade, 0.3.0 does not know the IPv4 connections that were opened before it. Its next failover leaves their UDP flows with the old lease until they pause, as one run with real daemons confirmed.
