@@ -26,3 +26,22 @@ In 15 simulated restarts of four such segments with 2% loss, the last node renum
 **Still open.** In 5 of those 15 runs traffic was out for over 12 s, against 14 before. In those that we looked at, the locators were routed and a stable address did not answer.
 
 **Test.** `tests/mesh/test_segment_restart.py` and `CapacityEstimatorTest.ResultStandsForOtherNeighborsOfASegmentWithASimilarRoundTrip`.
+
+## Segments of 1 Mbit/s
+
+Loop-free routing and the lookup queue made these worse than in 0.3.0. A dump of the busiest router showed that its channels used 7% of their links, and two causes:
+
+- Measured neighbors cost 145 and the others 16. Each measurement changed routes, and the one unmeasured neighbor attracted them all: 12 kB waited in its channel.
+- Routes that borrow from the interface's budget keep the neighbor's own bucket empty, and lookups could not borrow.
+
+| **Simulated** restarts | Seeds | Outage over 12 s | Other violations |
+|---|--:|--:|--:|
+| Version 0.3.0 | 24 | 6 | 0 |
+| Before, with lookups promoted to the control priority behind a backlog | 24 | 12 | 2 |
+| Unmeasured neighbors inherit the rate | 16 | 4 | 0 |
+| That, and lookups borrow | 16 | 4 | 0 |
+| That inheritance, and promotion on every segment | 16 | 4 | 0 |
+| **Inheritance and borrowing, without any promotion** | 24 | 1 | 0 |
+| The same with seeds 101 to 124 | 24 | 1 | 0 |
+
+The promotion is deleted. All 45 routers still renumber, as they do with 0.3.0.

@@ -14,7 +14,7 @@ Real daemons in a triangle of token bucket filters, on a host with a load of 50 
 
 ## Decisions
 
-**Rates above 8 Mbit/s are equal.** A train of five packets then lasts 6 ms, which scheduling can still disturb, and every cost change reroutes
+**Rates above 8 Mbit/s are equal** (until [cost-up-to-a-gigabit.md](cost-up-to-a-gigabit.md)). A train of five packets then lasts 6 ms, which scheduling can still disturb, and every cost change reroutes
 whole groups. A direct link of 4 Mbit/s ties with two fast hops. The price: a direct 10 Mbit/s link is preferred to two hops of 100.
 
 **Measuring.** The pacer's estimate counted only the bytes beyond a shaper's burst, over the time of the whole train: 37% of the true rate. One full packet

@@ -64,3 +64,21 @@ Real daemons on two cores, with 4% of a core for the router, for 30 s:
 **At 30 Mbit/s the test still fails.** There, 92% of the daemon's CPU time is the software interrupts of the test's own bridge, and it completed 54 iterations in 25 s.
 Version 0.3.0 also fails if a firewall drops all of the loop's link packets, so the socket is not the limit. A daemon that is that late should still postpone its MTU probes,
 which took over a quarter of its system calls.
+
+### A second attempt
+
+Sampling `/proc/PID/syscall` showed the daemon runnable or in `recvmmsg` for over 7 s, without a send. One dispatch may read 2,048 packets, which takes that long with so little CPU time.
+
+| 30 Mbit/s on two cores of a busy host | Held | Dropped at the socket in the failed runs |
+|---|--:|--:|
+| Unchanged | 0 of 2 | 0 |
+| Reading ends after 0.5 s, and a flood that is read 1 s late is sampled whatever its rate | 2 of 3 | 93,000 |
+| The same, and a late daemon raises the ratio after 64 packets | 0 of 4 | 21,000 to 1,790,000 |
+
+Neither is kept. The drops suggest that the filter was off for most of those runs, and four at once may have loaded the host more than three. The next step is to log the ratio, and to try the time limit alone.
+
+## The slowest hops of a wave
+
+In two merges of 3,700 real daemons, six of the seven hops of over 100 ms that we looked at led to a leaf on a sector of 13 to 20 stations, and three of them left one hub.
+A sector shares one capacity estimate, which six long round trips of any leaf divide by eight, and the round trips of a late hub include its own delay.
+Those no longer count. **This cause is inferred:** the records have no pacing rates, and in a simulated merge of 800 nodes no message waited for a sector's pacer.
