@@ -42,4 +42,3 @@ An unmeasured link with a round trip of 40 ms now starts at 500. A long, fast li
 
 - Groups form before most links are measured. A join could wait for the first rate, as it does for the proof of a link, and that would also save the second cost change.
 - Flows are not spread over parallel links of a similar rate.
-- The gateway review still takes a cost of 16 for 100 Mbit/s, unless `kMicrosecondsPerCost` changes.

@@ -43,6 +43,7 @@ A silence that no threshold could outlast no longer counts.
 
 ## Next
 
+- Every link that leads to no leaf counts as having an alternative, so the links of a tree are probed for nothing. Split horizon hides most alternatives from the routes.
 - The budget is shared equally. The busiest links should go first, which needs their load in the simulator.
 - Shared segments have no bursts, so a radio with several neighbors gains nothing.
 - Two early hints about one hub could start its exports.

@@ -352,13 +352,6 @@ void LinkLayer::verify_neighbor(NeighborId neighbor, bool is_suspected_elsewhere
   peer->update_deadline(state_->now);
 }
 
-void LinkLayer::set_has_alternative(NeighborId neighbor, bool has_alternative) {
-  if (Peer* peer = state_->find_neighbor(neighbor)) {
-    peer->get_channel().get_liveness().set_has_alternative(has_alternative);
-    peer->update_deadline(state_->now);
-  }
-}
-
 void LinkLayer::postpone_suspicions(Instant end_time) {
   for (const auto& [id, peer] : state_->context.neighbors) {
     if (peer->is_up()) peer->get_channel().get_liveness().postpone_suspicion(end_time);

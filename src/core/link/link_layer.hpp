@@ -103,9 +103,6 @@ class LinkLayer {
   /// Probes `neighbor` at once, and suspects it as quickly as on a busy link, or without a least silence
   /// if `is_suspected_elsewhere`.
   void verify_neighbor(NeighborId neighbor, bool is_suspected_elsewhere = true);
-  /// Sets whether traffic could avoid the link. If not, this end does not probe it rapidly. The default is
-  /// true for all but leaf links.
-  void set_has_alternative(NeighborId neighbor, bool has_alternative);
   /// Until `end_time`, no neighbor becomes suspect sooner than on an idle link.
   void postpone_suspicions(Instant end_time);
   /// Replaces LinkConfig::mesh_keys and keeps every adjacency. To rotate without a partition, complete each

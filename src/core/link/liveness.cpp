@@ -292,7 +292,7 @@ Instant Liveness::get_deadline() const {
 }
 
 Duration Liveness::get_busy_interval() const {
-  const bool is_rapid = has_alternative_ && !may_be_leaf_link() && !is_suspect();
+  const bool is_rapid = !may_be_leaf_link() && !is_suspect();
   const Duration min_interval =
       is_rapid ? std::max(budget_interval_, remote_budget_interval_) : kFastProbeInterval;
   return std::clamp(kCongestedProbeFactor * quality_.get_congestion_delay(),

@@ -23,7 +23,7 @@
 namespace vento::link_detail {
 
 inline constexpr Duration kIdleProbeInterval = 3300ms;
-/// The interval on a busy link, on one that is known to be fast, and on such a link with an alternative.
+/// The interval on a busy link, on one that is known to be fast, and on such a link that leads to no leaf.
 inline constexpr Duration kBusyProbeInterval = 250ms;
 inline constexpr Duration kFastProbeInterval = 100ms;
 inline constexpr Duration kRapidProbeInterval = 36ms;
@@ -63,8 +63,6 @@ class Liveness {
   void set_loaded(bool is_loaded) { is_loaded_ = is_loaded; }
   /// See LinkLayer::set_leaf_link.
   void set_leaf_link(bool is_leaf_link) { is_leaf_link_ = is_leaf_link; }
-  /// See LinkLayer::set_has_alternative.
-  void set_has_alternative(bool has_alternative) { has_alternative_ = has_alternative; }
   /// Sets the number of this node's links for which is_transit_link_busy holds. They share one budget.
   void set_busy_link_count(std::size_t count);
   /// Sets the least interval between retries while an end is late, or 0.
@@ -192,7 +190,6 @@ class Liveness {
   /// The least interval that the capacity allows, and the count, of the retries before the detection limit.
   Duration min_final_retry_interval_ = kFastProbeInterval;
   std::uint32_t final_retry_count_ = 0;
-  bool has_alternative_ = true;
   bool has_sent_burst_ = false;
   bool is_suspected_elsewhere_ = false;
   bool is_loaded_ = false;

@@ -294,11 +294,11 @@ TEST_P(LatenessTest, LossAndJitterAreRarelyLate) {
   EXPECT_LE(get_late_count() - initial_count, 1U);
 }
 
-TEST_P(LatenessTest, RapidProbesTakeFewerBytesThanBfdAndNeedAnAlternative) {
+TEST_P(LatenessTest, RapidProbesTakeFewerBytesThanBfdAndSpareLeafLinks) {
   // BFD at 20 ms sends 5,169 bytes a second. The echo requests of the bursts are missing here.
   EXPECT_LT(measure_byte_rate(), 4600U);
-  for (const Host& host : network.hosts) host.link->set_has_alternative(host.neighbor, false);
-  EXPECT_LT(measure_byte_rate(), 2000U);
+  for (const Host& host : network.hosts) host.link->set_leaf_link(host.neighbor, true);
+  EXPECT_LT(measure_byte_rate(), 1200U);
 }
 
 TEST(ProbeBudget, TheBusyLinksOfARouterShareIt) {
