@@ -18,7 +18,7 @@ void CloneDetector::handle_hint(const CloneHint& hint) {
     endpoint_.send_datagram(hint.locator, {.query = make_probe()});
   }
   if (endpoint_.signer.get_uptime(now) >= kMaxRecoveryUptime || suspects_.size() >= kMaxCloneSuspects) return;
-  suspects_.try_emplace(hint.locator, now + kCloneProbePeriod);
+  suspects_.try_emplace(hint.locator, now + kMaxConfirmInterval);
   next_repetition_ = std::min(next_repetition_, now + kCloneProbeInterval);
 }
 

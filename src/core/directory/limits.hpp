@@ -175,9 +175,9 @@ inline constexpr Duration kRecoverySpacing = 200us;
 inline constexpr Duration kSuccessionMargin = 20ms;
 inline constexpr Duration kMaxSuccessionDelay = 1s;
 /// A restarted node with correspondents repeats an unanswered probe, which a partition may have dropped.
-/// After the last one, an original has failed to confirm its own routes, and searches for their owners.
+/// After kMaxConfirmInterval, an original has failed to confirm its own routes, and searches for their
+/// owners.
 inline constexpr Duration kCloneProbeInterval = 3s;
-inline constexpr Duration kCloneProbePeriod = kMaxConfirmInterval;
 inline constexpr std::size_t kMaxCloneSuspects = 4;
 /// Hints of one locator share a probe for this long. After a reboot, every replica names the former locator,
 /// whose routes may loop.

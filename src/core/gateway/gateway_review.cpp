@@ -1,5 +1,7 @@
 #include "gateway/gateway_review.hpp"
 
+#include "directory/limits.hpp"
+
 namespace vento {
 namespace {
 
@@ -13,12 +15,6 @@ constexpr Duration kMaxHold = 4h;
 /// After a voluntary change.
 constexpr Duration kMinSelectionTime = 5min;
 constexpr Duration kReportLifetime = 5min;
-/// A lookup and a round trip.
-constexpr Duration kAnswerTimeout = 3s;
-/// A change to a third gateway ends the connections of the former one. A translator keeps an idle one for
-/// this long (RFC 5382).
-constexpr Duration kConnectionLifetime = 124min;
-constexpr Duration kFormerUseTime = 20s;
 constexpr std::size_t kMaxCandidateCount = 4 * kOfferDestinationCount;
 /// A clean link of 128 Mbit/s has the cost 1.
 constexpr std::uint64_t kMicrosecondsPerCost = 1'000'000 / 128;
@@ -58,7 +54,7 @@ std::optional<GatewayId> GatewayReview::poll(Instant now, const Input& input) {
       std::exchange(has_sent_, false) || is_draining(gateway_) ? find_better_gateway(now) : 0;
   // The cost of a path can be high for a moment.
   if ((!std::exchange(was_better_, id != 0) && !is_draining(gateway_)) || id == 0) return std::nullopt;
-  request_deadline_ = now + kAnswerTimeout;
+  request_deadline_ = now + kLookupTimeout;
   return asked_gateway_ = id;
 }
 
@@ -118,6 +114,7 @@ bool GatewayReview::is_draining(GatewayId id) const {
 GatewayId GatewayReview::find_better_gateway(Instant now) const {
   const Candidate& present = candidates_.at(gateway_);
   const bool must_leave = is_draining(gateway_);
+  // A change to a third gateway ends the connections of the former one.
   const bool may_displace =
       must_leave || former_gateway_ == 0 || now > former_traffic_time_ + kConnectionLifetime;
   if (!present.cost && !must_leave) return 0;
@@ -153,7 +150,7 @@ bool GatewayReview::handle_acceptance(Instant now, GatewayId sender, const Sessi
       (sender != gateway_ && acceptance.report.value_or(GatewayReport{}).client_count != 0);
   if (sender != asked_gateway_) return false;
   asked_gateway_ = find_better_gateway(now);
-  request_deadline_ = now + kAnswerTimeout;
+  request_deadline_ = now + kLookupTimeout;
   if (asked_gateway_ != sender) return false;
   next_reason_ = is_draining(gateway_) ? "drained" : "better_rate";
   record_change(now, sender);
@@ -169,7 +166,7 @@ std::optional<std::uint32_t> GatewayReview::estimate_rate_kbit(GatewayId id) con
 }
 
 bool GatewayReview::uses_former_gateway(Instant now) const {
-  return now < former_traffic_time_ + kFormerUseTime;
+  return now < former_traffic_time_ + kFormerGatewayProbeInterval;
 }
 
 }  // namespace vento

@@ -20,11 +20,8 @@ constexpr Duration kRouteRetentionTime = 50s;
 /// For a gateway whose offer is hidden by that of another, so that the client does not see its epoch.
 constexpr Duration kUnlistedRenewalInterval = 40s;
 constexpr Duration kFormerGatewayRetryInterval = 1s;
-constexpr Duration kFormerGatewayProbeInterval = 20s;
 /// After the timeout, the interval between probes is this fraction of the time since.
 constexpr int kProbeBackoffDivisor = 8;
-/// A translator keeps an idle TCP connection for this long (RFC 5382).
-constexpr Duration kSessionIdleLifetime = 124min;
 /// The part of a busy gateway's renewal interval over which its clients spread the requests that one event
 /// causes, and the part after which they repeat one.
 constexpr int kSpreadDivisor = 4;
@@ -126,7 +123,7 @@ Duration GatewaySelector::get_retry_interval() const {
 std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
   if (input.has_sent || input.is_required || (input.has_former_traffic && !is_idle()))
     last_traffic_time_ = now;
-  if (is_idle() ? last_traffic_time_ != now : now > last_traffic_time_ + kSessionIdleLifetime) {
+  if (is_idle() ? last_traffic_time_ != now : now > last_traffic_time_ + kConnectionLifetime) {
     // No connection is left, and slot 0 needs no marks.
     if (!is_idle()) slot_ = 0;
     forget_gateway();

@@ -12,6 +12,11 @@ namespace vento {
 inline constexpr Duration kSessionRenewalInterval = 6h;
 inline constexpr Duration kIpv4LeaseLifetime = 13h;
 
+/// A translator keeps an idle TCP connection for this long (RFC 5382).
+inline constexpr Duration kConnectionLifetime = 124min;
+/// A client with traffic tells its former gateway at this interval whether it still has connections there.
+inline constexpr Duration kFormerGatewayProbeInterval = 20s;
+
 /// The bounds of GatewayReport::renewal_interval.
 inline constexpr Duration kMinRenewalInterval = 5s;
 inline constexpr Duration kMaxRenewalInterval = 120s;
