@@ -18,8 +18,11 @@ which extended an outage beyond 12 s. The record that a node sends when it yield
 lose packets to the clone, 47 on average, and 11 runs did before the fix. Each retry would add 250 ms or more to the recovery after a reboot, which takes 0.76 s against a target of 1 s.
 The absence of ICMPv6 errors does not tell the cases apart, since a quick reboot causes none either.
 
-The replay of seed 30202229 fails again since the routing redesign, and is an open replay. It loses 4 packets to a stable address 0.3 s after a new clone has yielded, behind a link with 10% loss.
-That is probably the open case; the lost datagrams were not traced. Under 16 other simulator seeds it fails once, and never with 0.3.0.
+**A lost record of the yield.** In the replay of seed 30202229, the clone answered and yielded 44 ms later. Both its record of the original and the original's answer were lost, so the sender took the clone 260 ms after that.
+The clone's queries under its new key had arrived meanwhile, and now end its succession. That removes the one wrong route from the otherwise equal run.
+
+**A requester whose clone has the entry.** In the replay of seed 5223217, a node answered a clone and then the original, and told only the original of its move. It now also sends its record to the last 16 such requesters,
+as an answer, whose lack of an acknowledgment cannot end the original's update.
 
 **Tests.** `ProvenCloneTest` and `SuccessionTest.DelayedAnswerDoesNotMakeASuccessorAClone`.
 `test_clone_takes_no_flow_from_an_original_behind_a_lossy_link` is expected to fail.

@@ -11,3 +11,7 @@ Both nodes had started at the same instant, so they needed three further round t
 That removes no step, helps no older clone, and adds searches to every joint boot. In three such boots of 150 nodes on 256 kbit/s links, the longest stable outage changed by -0.1, +1.7 and +2.2 s.
 
 **Tests.** `test_clone_yields_within_12_s_of_a_link_to_the_network_of_the_original` and the replay in `test_open_replay_lacks_its_symptom` are expected to fail.
+
+**Later.** The simulated `move-restarts` seed 32000051, first taken for an unanswered lookup, is the same case with an original that returns from a partition. Its merge took 9 s, and the clone yielded 5 s after that.
+A node of a small network now searches whenever another network gets a route, but only after 30 s of uptime, which leaves joint boots alone. With the run unchanged up to that point, the outage fell from 15.3 to 9.7 s.
+Searching only for the first further network did not help, because that was another fragment.

@@ -27,8 +27,6 @@ Nothing was run with many real homes, and the simulator has its own, simpler cho
 
 ## Next
 
-1. `GatewaySelector`, `GatewayTrial` and `GatewayReview` do no I/O, but are in `src/linux`. Joined in the core with the session messages, the simulator and the campaign would test them.
+1. The decisions have since moved to the core, and the load into a route of its own: see [busy-gateways.md](busy-gateways.md).
 2. UDP flows now [stay](udp-pins.md) at a voluntary change.
 3. The uplink rate is configured. A gateway could estimate it from its transfers.
-4. `max-clients` is missing. It cannot be enforced while first IPv6 packets need no session, so that data path has to go first.
-5. The 4,096 leases and the failover of 2,000 homes in 2 s depend on sessions without lookups.

@@ -58,8 +58,9 @@ With 300 real daemons, 100 contacts took 2.9 s and the merge as long. The host w
 The first two took the last old locator from 4.9 s to 3.3 to 3.6 s. The other two removed about 50 searches of 190 but changed no time beyond the noise.
 A flight limit of 1/2.7 instead of 1/4 of the control traffic's gave 2.08, 1.92, 1.95 s against 2.12, 2.03, 1.73, and was dropped.
 
-## One statement for a block that moves: not built
+## One statement for a block that moves
 
+It was [built later](block-moves.md), for the members of the block only.
 In the peak merge, the updates between members of the block were acknowledged within 0.75 s, apart from one or two of 235. The drain waited for the pairs across the bridge.
 A member could translate the locators of its own block without a message, but that would not shorten the drain, and would be wrong for a member that a split has cut off.
 Pairs across the bridge need the statement flooded through the other network, after every mover has the new prefix and before the old one ends.

@@ -30,7 +30,7 @@ Static keys need no handshake, so the rules for nonces, incarnations and clones 
 A second model read the construction and found no fault. It has had no other review, and tickets have not run on real daemons.
 
 Returning traffic is no confirmation: the kernel counts no packets per route, and a source address proves nothing. The other end's confirmation counts instead.
-That query is not authenticated, so a member that forges it can keep a stale route, though it can create none.
+At first that query was not authenticated, so a member that forged it could keep a stale route. It now has a tag over the incarnation, the locator and the uptime, which must be within 6 s of the expected one.
 
 ## A server
 

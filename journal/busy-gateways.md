@@ -1,0 +1,61 @@
+# Sessions whose cost does not grow with the clients
+
+## Problem
+
+With 3,700 real daemons, gateways reached 99% of their CPU when the flows started, and 41 to 91% after the merge. The simulator had no sessions, because their decisions were in `ventod`.
+At 400 MIPS, 10% for 6,000 homes is 6,700 instructions per home and second, and one request with its reply costs about 100,000. A home may thus send one message in 20 to 30 s. It sent:
+
+| Cause | Messages per home and second, counted from the code |
+|---|--:|
+| Renewals of two IP versions | 0.4 |
+| A probe whenever a poll saw a packet leave and none return | About 0.5 at 2 packets/s |
+| Confirmations, standby probes and the expiry of routes | 0.1 |
+| A request to each other gateway for its load | A key agreement each, repeated as a request every 5 min |
+
+## Options
+
+| Question | Options | Choice |
+|---|---|---|
+| Where the decisions run | Inside `Node`; beside it | Beside it. They need no pass, and the host reads the counters only when a poll is due |
+| Fewer renewals | A longer constant; an interval that the gateway states | The second. Up to 250 correspondents nothing changes, so small meshes keep their tested timing |
+| The locator in the offer | A longer offer; a field of the route; a route of its own | Its own route. 0.3.0 refuses a longer offer, and would lose the gateway |
+| The load | Only in acceptances; also in that route | Also there, when it changes by a quarter. [The earlier choice](gateway-choice.md) made every home contact every gateway |
+| The standby's route to a home | Owned by the lease; a directory route that lasts longer | The second, not measured against the first. Nothing confirms a lease's route, so a stale one would take the gateway's own packets to that home |
+| Evidence for a failover | An echo of the standby's kernel; one request | One request. By estimate, an echo costs the same CPU 60% as much |
+| Waiting packets | A request; an echo | For a busy gateway an echo, which is one more forwarded packet and never queues in the daemon |
+
+## Measurements
+
+A real `ventod` under the lab's limit of 400 MIPS, and one program that plays the homes with the real `Resolver` and `GatewaySelector`. Each home has both IP versions.
+They share one locator and one lossless link without delay, and send no user packets or echoes. The host's load was 20 to 95. That program is not in the repository.
+
+| Case | Before | After |
+|---|---|---|
+| 2,000 active homes, % of the CPU | 21 to 22, at 775 requests/s; one run | Not run |
+| 6,000 active homes, % in each 20 s once all have joined | The limit was 4,096 leases | 6.7 to 10.7; 6.2 to 10.0, at 85 to 150 requests/s |
+| Resident memory with 6,000 | | 14 MB |
+| 2,000 homes lose their gateway: p99 until both sessions are at the standby, s | Not run | 2.6 at first. With repetitions 400 ms apart, and no path MTU for a probe: 1.8, 2.19, 1.8 |
+
+The last row counts from the failure, with packets always waiting. A flow of 2 packets/s sees up to 1 s more, and a lost request adds 0.4 s. So the target of 2 s is at best just met.
+It also needs a standby that has been probed, which takes the homes of such a gateway over 3 min after their start. The changes in the first two rows were not measured separately.
+
+## The burst of first contacts
+
+The first version still collapsed in one of two full-size runs with real daemons: six of nine gateways and the largest hub were at 99% for 16 to 24 s.
+The simulator never showed it. From the record, one gateway was saturated first and the others followed within 4 s, at 32 million instructions per home. The causes are inferred from the code:
+
+- The first reply from the Internet precedes the home's query, so the gateway searched for each home, through that hub.
+- After 0.3 s without an answer, a home asked three more gateways. Each did a key agreement, and became late for its own homes.
+- Repeated queries were searches, and the answers that finish a contact waited in the socket behind new agreements.
+
+All three were changed together. In the next two such runs, on a build with other changes too, the busiest daemon was at 21 and 27% before the merge.
+
+## Open
+
+- A first contact costs about 5 million instructions, half of them the agreement. 6,000 homes that start together take a gateway over a minute.
+- A hub that is also the gateway of its 600 leaves admits them slowly after its return, since their first contacts compete with their joins.
+- First IPv6 packets still follow the hop-by-hop route, so `max-clients` does not stop them. An idle home could install its tunnel route from the announced locator.
+- After a long outage, a new offer is probed with the failed gateway's backoff. Simulated `gateways` seed 7500007 has links that lose 64 to 80%, and five homes changed 19 to 22 s after the offer.
+  Restarting the backoff at each new offer made four of them earlier, but the seed still failed. That change is not merged.
+- The factor by which an answer stretches the directory's intervals is outside its tag. A member on the path can raise it to 5.
+- The simulator has not run a gateway with thousands of homes, and no real home has met a busy gateway outside the full-size runs.
