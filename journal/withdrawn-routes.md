@@ -82,7 +82,7 @@ On those slow links, no offers (32.8 s), batched requests (34.1 s) and the short
 
 **Real daemons** in a ring of 7, three runs each at a host load of 40 to 75. 40 of them with stalls of 4 s lost nothing and had no loop, in one run.
 
-| Case | 0.3.0 | `63bbc76` | Half of each |
+| Case | 0.3.0 | After | Half of each |
 |---|---|---|---|
 | A reboot of 0.1 s: longest loop, ms | 0, 77, 35 | 0, 0, 0 | 38, 21, 29 |
 | Undelivered packets | 158, 76, 104 | 26, 48, 37 | 33, 44, 49 |
@@ -106,7 +106,9 @@ Side by side at a lower load, the half-upgraded ring looped for 28 to 35 ms, and
    user cannot tell a reboot from a stall. It needs a fence. The ingress filter admits a neighbor's frames at its first hello; after a start without inherited routes, it should wait for that
    neighbor's PermitBatch::is_complete. The simulator and the checker then need the admitted links. After that, any loop can fail a campaign.
 2. **A hub that splits its group** costs about 0.35 s, because exports wait for the suspicion. In the run with 1.09 s, a member got its route from outside only after the group's next election.
-3. **A detour waits a round trip for its permit.** A node could keep the offer of its second-best neighbor instead of releasing it.
-4. **Routes to gateways' locators.** The gateway routes carry the locator already. Installing it needs a flag that 0.3.0 strips from the path, since such a router would return the packets.
+3. **A slot's next holder starts at the same rank as the previous one.** Nodes that still have users of the old path must ask the new origin for a lower rank, and drop the packets meanwhile.
+   In `radio` seed 7500007 on `f83a773` that crossed links with 66 and 84% loss, and took up to 3.7 s. An origin's rank should fall with each grant of the slot, so that its offers suffice.
+4. **A detour waits a round trip for its permit.** A node could keep the offer of its second-best neighbor instead of releasing it.
+5. **Routes to gateways' locators.** The gateway routes carry the locator already. Installing it needs a flag that 0.3.0 strips from the path, since such a router would return the packets.
    That shortens only the way out; the way back needs routes along each gateway's tree. Neither is built.
-5. No caller uses LinkLayer::set_has_alternative. A node cannot tell from its own paths whether a node behind it has a detour.
+6. Every busy link between two routers gets rapid probes. A node cannot tell from its own paths whether a node behind it has a detour.
