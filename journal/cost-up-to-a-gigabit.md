@@ -7,7 +7,7 @@
 | Question | Chosen | Rejected |
 |---|---|---|
 | Representation | The old unit, rounded up, and the excess in 1/128 as a new field. Every hop costs at least 1 for version 0.3.0 and for the thresholds that signal states | A new unit breaks `interface-cost`. Rounding down gives paths the cost 0, which means "local" |
-| Very fast links | 0.25 for each hop. On veth links the trains measure the host, and two hops would otherwise beat one by chance | A lower limit on measured rates |
+| Very fast links | 0.25 for each hop, and `ventod` takes no measured rate above 150 Mbit/s. The simulated results below have no such limit | The 0.25 alone, which was a wrong guess: equal veth links measured 73 to 1,000 Mbit/s on a busy host, and three hops beat two in 6 of 9 runs |
 | Loss | It adds in the old unit, so a lossy link costs what it did | Multiplying the airtime: 1 Gbit/s with 30% loss beat a clean 8 Mbit/s. Doing so only for multicast failed `RisesAndReturnsWhenABusyLinkDegrades` |
 | Noise | A filter that follows the median, and jumps after 10 s of samples that are all off by a factor of 2 | The maximum, since a stalled relay compresses a short train. The filter without the jump took over 140 s from 47 to 1 Mbit/s on mac80211 |
 | Load | A result lowers the rate only on a mostly idle link | Trusting trains: a fair queue gives one the share of a single flow. So a full link that becomes slower keeps its cost until it has a pause, or is below 8 Mbit/s |

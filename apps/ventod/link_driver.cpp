@@ -19,6 +19,8 @@ constexpr Duration kMaxSampleInterval = 4s;
 constexpr std::size_t kMaxPacketsPerDispatch = 2048;
 /// The neighbors repeat their packets sooner than a slow daemon reads a longer backlog of a flood.
 constexpr Duration kMaxFloodBacklog = 100ms;
+/// Faster trains measure the CPUs of both ends, so equal links would get unequal costs.
+constexpr std::uint32_t kMaxMeasuredRateKbit = 150'000;
 /// Holds about a thousand echo requests.
 constexpr int kEchoBufferSize = 512 << 10;
 
@@ -28,6 +30,11 @@ std::int64_t compute_rate(std::uint64_t received_increase, std::uint64_t transmi
   return std::max<std::int64_t>({static_cast<std::int64_t>(received_increase),
                                  static_cast<std::int64_t>(transmitted_increase), 0}) *
          1000 / (elapsed / 1ms);
+}
+
+std::uint32_t read_max_measured_rate_kbit(const FileDescriptor& socket, const std::string& interface_name) {
+  const std::uint32_t port_rate_kbit = read_port_rate_kbit(socket, interface_name);
+  return port_rate_kbit != 0 ? std::min(port_rate_kbit, kMaxMeasuredRateKbit) : kMaxMeasuredRateKbit;
 }
 
 }  // namespace
@@ -70,8 +77,8 @@ void LinkDriver::activate_interface(Instant now, const MeshInterface& interface,
       .rate_kbit = find_interface_setting(config.interface_rates_kbit, link.name),
       .cost = find_interface_setting(config.interface_costs, link.name),
       // A port negotiates its speed only while it has no carrier.
-      .port_rate_kbit =
-          is_new ? read_port_rate_kbit(echo_socket_, link.name) : entry->second.config.port_rate_kbit};
+      .port_rate_kbit = is_new ? read_max_measured_rate_kbit(echo_socket_, link.name)
+                               : entry->second.config.port_rate_kbit};
   if (const int error = socket_.join_group(link.index)) {
     logger_.log_warning(
         fmt::format("cannot join the multicast group on {}: {}", link.name, describe_error(error)));

@@ -84,7 +84,8 @@ struct InterfaceConfig {
   std::uint32_t rate_kbit = 0;
   /// 0 to derive the cost from the rate, the loss and the round-trip time.
   std::uint32_t cost = 0;
-  /// The speed of an Ethernet port, or 0. It only limits a measured rate, since a radio may be behind it.
+  /// The highest rate that a measurement can prove, or 0. A port's speed is only such a limit, since a radio
+  /// may be behind it.
   std::uint32_t port_rate_kbit = 0;
 
   bool operator==(const InterfaceConfig&) const = default;

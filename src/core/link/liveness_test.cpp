@@ -95,7 +95,9 @@ TEST_P(LivenessTest, LossyLinkStaysUpWithAHigherStableCost) {
   EXPECT_LE(network.left.cost_change_count, 1 + 4);
   network.set_loss(0);
   network.run_for(10min);
-  EXPECT_LE(network.left.link->get_neighbors().at(0).info.cost, 16U);
+  // The loss may have broken every full train so far.
+  const NeighborStatus neighbor = network.left.link->get_neighbors().at(0);
+  EXPECT_EQ(neighbor.info.cost, neighbor.cost_rate <= 1'000'000 ? 16U : 1U);
 }
 
 TEST_P(LivenessTest, SlowLinkStaysUpWhileUserTrafficOverflowsItsQueue) {
