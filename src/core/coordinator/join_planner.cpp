@@ -164,6 +164,7 @@ bool JoinPlanner::has_slots(std::size_t index, std::span<const std::uint32_t> co
 }
 
 bool JoinPlanner::place_groups() {
+  bool awaits_grant = false;
   for (PlannedGroup& group : plan_) {
     // A coordinator at a leaf would make each request and each quorum round cross the hub twice.
     if (Membership* membership = groups_.find_group(group.id);
@@ -177,13 +178,19 @@ bool JoinPlanner::place_groups() {
     order.is_planned = true;
     const SiblingProgress progress = host_.place_group(order);
     if (progress == SiblingProgress::kPending) {
-      backlog_.postpone_timeout(start_time_ + kRequestTimeout);
+      awaits_grant |= groups_.find_group(group.id)->view.holder.bindings.empty();
       continue;
     }
     if (progress != SiblingProgress::kPlaced) return false;
     host_.find_allocator(group.id)->await_first_holder(kMaxJoinTime);
     group.is_placed = true;
     context_.request_pass();
+  }
+  // A request may be queued. A group that is still not placed long after its grant has lost its parent.
+  if (awaits_grant) {
+    backlog_.postpone_timeout(start_time_ + kRequestTimeout);
+  } else {
+    backlog_.end_postponement();
   }
   return true;
 }

@@ -38,6 +38,11 @@ class JoinBacklog {
     progress_time_ = std::max(time, progress_time_);
     offer_time_ = std::max(time, offer_time_);
   }
+  /// Makes postponed timeouts count from now.
+  void end_postponement() {
+    progress_time_ = std::min(context_.now, progress_time_);
+    offer_time_ = std::min(context_.now, offer_time_);
+  }
   /// Sets JoinOffer::root_level of all offers.
   void set_root_level(int level) { root_level_ = static_cast<std::uint8_t>(level); }
   /// The next offers continue the plan of the whole tree of the founder election, if `is_covering`.

@@ -50,6 +50,16 @@ TEST_F(JoinBacklogTest, LatenessPostponesTheTimeoutUpToTheJoinLimit) {
   }
 }
 
+TEST_F(JoinBacklogTest, TheTimeoutCountsFromTheEndOfAPostponement) {
+  ASSERT_TRUE(is_active_after(0s));
+  backlog.postpone_timeout(context.now + 1h);
+  ASSERT_TRUE(is_active_after(kPublicationDelay));
+  backlog.end_postponement();
+  EXPECT_TRUE(is_active_after(kPublicationDelay - 1ms));
+  backlog.end_postponement();
+  EXPECT_FALSE(is_active_after(1ms));
+}
+
 TEST_F(JoinBacklogTest, LeavesThatFollowAMoveAreNoBacklog) {
   ASSERT_TRUE(is_active_after(0s));
   for (NeighborId leaf = 1; leaf <= kLeafCount; ++leaf) admit_leaf(leaf);
