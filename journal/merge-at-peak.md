@@ -103,10 +103,4 @@ Nine in ten movers of the last five seeds prefer their new locator within 3.1 s.
 
 ## Next steps
 
-| Step | Expected gain |
-|---|---|
-| Profile the largest hub during Announce. Each leaf exchanges a view, summaries, the new root's routes and a permit with it; one message should do | Up to 0.6 s at full size |
-| Trace the Switch wave at full size | 3 s for the old locators |
-| The grant carries the route, so that the town's half of Confirm overlaps the village's commit | 0.1 to 0.2 s |
-| A leaf's lost packet is repeated sooner | 0.15 s each in Announce and for the last node's switch |
-| The root's voters avoid the coordinator's own leaves | Fewer lost quorums |
+[merge-hub-load.md](merge-hub-load.md) continues from here.
