@@ -309,6 +309,7 @@ void GroupSet::poll() {
     }
   }
   own_addresses_.poll();
+  record_locators();
   admit_exports(memberships_, global_routes_);
   originate_routes();
   const bool had_backlog = join_backlog_.is_active();
@@ -375,7 +376,18 @@ void GroupSet::update_holder_time(Membership& group) {
   if (is_inherited && group.standing != Standing::kHolder)
     group.recent_loss.record_loss(context_.start_time - kFailureDelay, context_.now);
   group.holder_time = is_inherited ? Instant::min() : std::min(group.holder_time, context_.now);
+  if (group.standing == Standing::kNew && !is_inherited) group.lacks_locator = true;
   group.standing = Standing::kHolder;
+}
+
+// A node that joins a moving group is a real member of the old parent too, but gets no locator there.
+void GroupSet::record_locators() {
+  for (auto& [id, group] : memberships_) {
+    if (!group.lacks_locator) continue;
+    for (const GroupAddress& address : get_own_addresses()) {
+      if (contains(address.group_ids, id)) group.lacks_locator = false;
+    }
+  }
 }
 
 void GroupSet::originate_routes() {

@@ -143,6 +143,7 @@ class GroupSet : public GroupHierarchy {
   void derive_state(Membership& group);
   void update_addresses(Membership& group);
   void update_holder_time(Membership& group);
+  void record_locators();
   void leave_outdated_groups();
   void store_summary(NeighborId neighbor, NodeSummary summary);
   /// Removes what is left of the previous daemon of `neighbor`.

@@ -54,6 +54,24 @@ TEST_F(GroupSetTest, AMemberThatMissedTheRemovalOfANetworkRoutesItBrieflyWithout
   EXPECT_EQ(group.addresses.size(), 1U);
 }
 
+TEST_F(GroupSetTest, AJoinerOfAMovingGroupMayBeADetourInTheOldParent) {
+  add_working_group(kGroup, 1, {.network_id = kNetwork, .grant = 1});
+  ASSERT_EQ(poll_addresses().size(), 1U);
+  const Membership& old_parent = add_working_group(20, 2, {.network_id = 30, .grant = 40});
+  const Membership& new_parent = add_working_group(21, 2, {.network_id = 31, .grant = 41});
+  GroupView view = add_working_group(8, 1, {.parent = 21, .grant = 42}).view;
+  view.version = {1, 2};
+  view.holder.add_binding(
+      {.parent = 20, .grant = 43, .state = BindingState::kDraining, .deadline = context.now + kLease});
+  groups.accept_view(view, 0);
+  groups.get_own_state().add_binding(
+      {.parent = 8, .grant = 44, .state = BindingState::kAnnounced, .deadline = context.now + kLease});
+  ASSERT_EQ(poll_addresses().size(), 2U);
+  ASSERT_TRUE(old_parent.is_real());
+  EXPECT_TRUE(old_parent.lacks_locator);
+  EXPECT_FALSE(new_parent.lacks_locator);
+}
+
 TEST_F(GroupSetTest, LocatorEndsWithTheEarliestLeaseOnItsPath) {
   const GroupAddress address = poll_addresses().at(0);
   EXPECT_EQ(address.prefix, Prefix{kNetwork}.get_ancestor(1).get_child(3));

@@ -92,6 +92,8 @@ struct Membership {
   /// Since when the group has been real, or has contained an inherited locator. Otherwise kNever.
   Instant holder_time = kNever;
   Standing standing = Standing::kNew;
+  /// The node became a holder as a new member, and has had no locator in the group. It may be a detour.
+  bool lacks_locator = false;
   Instant attach_time{};
   /// When this node may have been cut off from other members.
   RecentLoss recent_loss;

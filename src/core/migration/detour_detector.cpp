@@ -21,7 +21,8 @@ void DetourDetector::handle_notice(const LossNotice& notice) {
                                                               notice.age / kClockDriftDivisor;
   if (!is_repeated) entry.reported_time = loss_time;
   entry.expiry = context_.now + kDetourLifetime;
-  if (entry.reported_time < group->get_part_entry_time()) entry.detour_end = context_.now + kDetourLifetime;
+  const Instant entry_time = group->lacks_locator ? group->attach_time : group->get_part_entry_time();
+  if (entry.reported_time < entry_time) entry.detour_end = context_.now + kDetourLifetime;
 }
 
 void DetourDetector::poll() {
