@@ -22,7 +22,7 @@ A late hub got more: its leaves published their networks after 2 s, founded furt
 | Leaves scale their timeouts by the hub's queue length | Not built. A crowd behind a stalled group has a long queue too, and has to time out |
 | The hub runs the timeout, and does not count the time in which it is late | Chosen: `JoinBacklog` |
 | The hub passes a request on to another of its groups | Not built. Retries and withdrawals would have to follow it, and 0.3.0 accepts no such grant |
-| Each leaf gets a summary with one joinable group | Chosen: `LeafPlacer`. It needs no new request, and works for leaves with 0.3.0 |
+| Each leaf gets a summary with one joinable group | Chosen: `LeafPlacer`, now `JoinPlanner`. It needs no new request, and works for leaves with 0.3.0 |
 | One request for the slots of all leaves | Not built. The hub coordinates the new groups itself, so no request crosses another link |
 
 ## Gains
@@ -67,17 +67,41 @@ The hub's peak RSS was 11.3 and 11.4 MiB, of which 6.7 and 7.1 MiB were anonymou
 - Offers for every hub with 32 leaves split a mesh of 56 nodes into two groups. They now begin only if the hub's own group lacks the slots.
 - Every leaf outside the hub's network counted as waiting, so each merge would have made a backlog. Only leaves that have never been inside count.
 
-## What stands in the way
-
-- **The work is 2,000 million instructions,** so 400 MIPS take 5 s, and 40 MIPS at least 50 s. The hub sends about 14 packets per leaf until then.
-- **Everything is one queue.** The hub reads up to 2,048 packets and then answers all leaves, so each of the five round trips of a join takes as long as the
-  whole backlog. At 40 MIPS that is 8 to 12 s, and adjacencies and moves time out. We expect the same at 2,000 leaves, but did not trace it. **The next step** is a window:
-  offer groups to 64 leaves at a time, and to the next when one has arrived. `LeafPlacer::make_offers` is the place.
-- **After 10 s the leaves' groups still exist,** and all leaves must return before any group has a quorum. Permits for the stale child routes of the leaves were 28% of the
-  core's time. A leaf that coordinates its group makes the group's prefix unreachable before it has the child routes, which causes the violations. It should forward to its hub instead.
 - **A joint restart on slow segments has become worse.** Of 24 seeds of `test_segment_restart.py`, 23 have an outage of over 12 s and 7 another violation, against 6 and none
   with 0.3.0. The pacer limits those segments for 25 s in both. A build with only the new lookup queues had the outage in 7 of 8 seeds. Neither a lower priority
   for lookups on segments (14 seeds failed after 30 s instead of 5) nor omitting the offers of permits there (5) helped.
   One cause was that the lookup queues had dropped the promotion of backlogged searches to the control priority. With it restored on backlogged segments, 10 seeds have
   the outage and 3 another violation. The test's expected failure had to be widened for two of those.
-- `test_starved_hub.py` still fails with real daemons. In the simulator, 60 leaves settle after 13 s with 16 MIPS and not within 60 s with 8; 0.3.0, whose packets cost more, needed 32.
+
+## Second round: fewer rounds for all leaves
+
+A sampling profile, weighted by the instruction counter, and a count of the hub's messages by content in steps of 0.3 s showed two kinds of waste. The first was three loops over all leaves.
+The second was rounds: each message to all 600 leaves costs 0.3 s, with its acknowledgments, and every election step waited behind one.
+
+`reachable_s` for 600 leaves at 400 MIPS, seed 11. Each row adds to the previous one, and is one run. Changes to other modules landed in between.
+
+| Change | After 10 s | After 70 s |
+|---|--:|--:|
+| Before | 10.4, with violations | 5.6 |
+| No permits are offered to leaves (250 million instructions); a path that is not better selects no route (690 million); no loss notices from the leaves; stubs wait for a coordinator; the default hops end at the hub | 5.1 | 5.0 |
+| 96 leaves at a time; no new voters during the backlog; changed flags of a summary wait | 5.0 | 3.8 |
+| Only voters get routes until the hub has a slot | 3.8 | 3.7 |
+| Changed routes to networks wait | 3.9 | 3.6 |
+| The planner no longer opens the gate of each coordinator in every pass; leaves are admitted in the order of the peer table; views wait with the routes | 4.3 | 3.0 |
+
+With the fresh seeds 21 to 23, it took 4.8, 4.8 and 4.6 s after 10 s, and 3.3 s each after 70 s. After 400 s it took 3.2 s with one seed. None had a violation. **The target of 3 s is missed.**
+
+Three hubs that return among 1,000 nodes at 256 kbit/s still had 74 networks after 25 s. The Confirm of their new groups took 4 s, so the backlog timed out, and 100 leaves published their networks.
+Without that Confirm, with a plan from 17 leaves on, and with a group of its own for a hub next to a full one, all were reachable after 3.1 s and settled after 15 s (one run).
+
+## What stands in the way
+
+- **After 10 s, the hub needs about 1.5 s to hear all leaves,** of which 0.6 s go to the hellos that fill its socket while it starts. The elections then take two to four terms, because each vote crosses the hub behind a round of the others.
+  **The next step** is a priority for relayed consensus messages above the first exchange with a stub.
+- **At 40 MIPS the link layer alone saturates the hub.** It received about 500 packets a second, of which a tenth had a message, and lost adjacencies. After 60 s there were 528 networks, with the window too.
+  The probes of 600 idle leaves must become rarer before anything above the link layer matters. `test_starved_hub.py` still fails with real daemons.
+- **A hub with 2,000 leaves** had admitted about 40 after 27 s, and lost 59 adjacencies. Placing one group took it about 2 s at the end, so its loop is that long. A send costs 122,000 instructions there,
+  because the kernel's route lookup visits every interface. We did not profile it further.
+- **A hub that is the gateway of its 600 leaves** had admitted about 520 of them after 20 s, against all after 3 s without sessions. We expect that the sessions and lookups of the admitted leaves take its CPU, but did not profile it.
+- **The campaign kind `slow-cpus` fails** 3 of 100 fresh seeds, so it is not in `tools/run-campaign`. In all three, a flood on a segment whose stations all hear each other fills the queue of 512 frames, which drops up to three
+  user packets. The pacer counts bytes, and such a flood is many small frames.

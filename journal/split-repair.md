@@ -82,3 +82,13 @@ smaller part, which is the likely cause of campaign seed 42374 (8 against 9 node
 An adjacency now ends 9.5 s after a silent failure, instead of 1.1 s on a busy link. A hold of 10 s from then on would have delayed every repair by 8 s.
 The time for which a part has reached its quorum only over suspect links therefore counts towards its hold, which still lasts at least 3 s. A suspicion never starts one.
 A part that has the quorum but is the minority still counts from the end of the adjacencies, since the reports of its children carry no suspicion.
+
+## A joiner of a moving group hid a split
+
+`paused-neighbor-lists-former-groups.json` failed with seed 7 at `3bfa22b`. A node joined a group that was draining its slot in a split parent. That made it a real member of the parent, and so a former holder,
+although it never got a locator there. It connected the two parts and never became a detour.
+
+| Fix | Result |
+|---|---|
+| A node is a holder only once it has a locator | Seed 7 passed. Retirement reads the same state, so all runs were redrawn, and seed 10 failed with another detour that went undetected. That one is not traced |
+| Only `DetourDetector` learns that the node has had no locator | Kept. Seeds 1 to 24 pass |
