@@ -89,6 +89,8 @@ On those slow links, no offers (32.8 s), batched requests (34.1 s) and the short
 | Carriers flap: longest loop, ms | 0, 13, 0 | 0, 0, 0 | **43, 56, 99** |
 | Undelivered packets | 351, 348, 373 | **397, 375, 392** | 317, 337, 342 |
 
+Thirty half-upgraded daemons with rebooting hubs looped for 175 ms in one run on a saturated host, where 0.3.0 alone had no loop.
+
 Side by side at a lower load, the half-upgraded ring looped for 28 to 35 ms, and for 11 to 17 ms with `d19d5ba`. The one loop that was read began when an upgraded node switched to an old neighbor without a query.
 
 ## What stays
