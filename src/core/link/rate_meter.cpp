@@ -23,8 +23,8 @@ void RateMeter::record_train(Instant now, const TrainReport& train, bool has_los
   const std::int64_t mean_rate = std::int64_t{train.size} * 1s / std::max<Duration>(train.duration, 1us);
   if (const std::int64_t sustained_rate = compute_sustained_rate(train, {}); sustained_rate > 0) {
     sustained_rate_ = has_loss ? std::max(sustained_rate_, sustained_rate) : sustained_rate;
-    const std::int64_t rate =
-        std::max(sustained_rate, kMinFullPacketSize * 1s / std::max<Duration>(train.longest_gap, 1us));
+    const std::int64_t rate = std::max<std::int64_t>(
+        sustained_rate, kMinFullPacketSize * 1s / std::max<Duration>(train.longest_gap, 1us));
     // Loss can join two trains, and the time between them would count.
     if (!has_loss || rate >= get_cost_rate() || is_similar_rate(rate, get_cost_rate()) || !is_fast(train)) {
       record_rate(now, rate, load);
