@@ -84,8 +84,7 @@ The model has the collapse, and is too pessimistic near its edge. One likely rea
 ## What the model lacks
 
 - Cache misses and a slow flash: every instruction takes the same time, and the state file costs nothing.
-- Gateway sessions and their echo requests, and the probers' own packets on the air. This is the largest known error: with 0.3.0, all nine real gateways were saturated, and homes kept changing
-  between them ([peak-merge-table.md](peak-merge-table.md)). The next step is to run the daemon's `GatewaySelector` in the model.
+- The probers' own packets on the air. Gateway sessions were missing too, which was the largest known error; [peak-merge-repeat.md](peak-merge-repeat.md#sessions-in-the-simulator) adds them.
 - Collisions and priorities on a sector. Background frames delay control packets, which a radio with WMM would send first.
 - The kernel's work for a packet that a full socket drops.
 

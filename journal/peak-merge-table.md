@@ -196,3 +196,5 @@ The merge takes 4 times the limit, and the mean mover waits for 92% of it, so th
 1. Find which permits the waves of a cold start wait for on real daemons.
 2. Cheapen a gateway's first contact and its work after a merge, and run the real gateway selection in the simulator.
 3. Repeat this table on hosts without other guests, with a cold start that may take 60 s.
+
+[peak-merge-repeat.md](peak-merge-repeat.md) has the next series.
