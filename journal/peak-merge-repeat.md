@@ -40,7 +40,7 @@ Every cold start settled, which answers the first question. The last merges were
 | `1ab314f`, both | The village's gateway at 80 to 99% after the switch, with 2.5 to 4.2 Mbit/s of control on its link | Probably an update for each pair of correspondents | Gone with `2db9ec2` |
 | `3bfa22b` 7401, 7405 | 5,200 and 3,300 `queue_overflow` events. The most are on transit links of 3.4 to 5.4 Mbit/s, many while the relay was not late | Walks of the recorded routes put a gateway's replies or requests on those links, in one direction only. Flows alone fill them to between 32 and 71%, and control takes up to a fifth more. The rest, probably echoes and bursts after host stalls, is not measured | **Open** |
 | `3bfa22b` 7401 | A gateway with 605 homes at 99% for 14 s while the flows start | Its capacity for first contacts | Open |
-| `3bfa22b` 7406 | One host delayed frames by 6.8 s. The village never moved, and 9 networks remained | Not traced beyond that stall | Open; no figure |
+| `3bfa22b` 7406 | Other guests took 45 to 96% of the largest hub's time throughout, and relays delayed frames by 1 to 6.8 s for over 20 s. The merge stayed in Confirm from 1.8 s on. Nodes lost their neighbors and founded networks, of which 9 remained | A starved host. Which member Confirm waited for is not traced | Open; no figure |
 
 The lab now records each flow packet that a queue drops, with the time that the frame had waited for the relay. The single losses of `d2e812e` and of the first series had no such evidence.
 
@@ -116,5 +116,5 @@ at 256 kbit/s. That is not traced and an operator would choose a longer timeout 
 
 1. Routes to each gateway and back, so that its traffic leaves the slow links that the hierarchy selects. No real run at peak load is reliably clean without them.
 2. Announce and the grant are two thirds of the simulated merge, while the mean mover waits for 92% of it.
-3. Simulate the stall of seed 7406 as a cut of 185 routers for 7 s, and find why 9 networks remained.
+3. Simulate seed 7406 with a region whose links delay frames by seconds. One such region in the destination should not stop the merge of 1,200 others.
 4. Repeat the real series, and then rehearse `three-valleys`. Its faults last 70 s, so one run needs 6 minutes on 32 machines.

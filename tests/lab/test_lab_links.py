@@ -128,6 +128,15 @@ def test_packets_that_are_queued_at_the_end_are_not_lost(tmp_path):
     assert flow["lost_count"] == flow["outage_packet_count"] == 0
 
 
+def test_flow_packets_that_overflow_a_queue_are_recorded(tmp_path):
+    flows = [{"source": 0, "target": 1, "rate_pps": 1000}]
+    scenario = parse_scenario(create_chain(2, {"rate_kbit": 256}, flows=flows))
+    with Mesh(scenario, record_directory=tmp_path / "record") as mesh:
+        assert mesh.wait_until_settled()
+        mesh.mark_time_zero()
+        assert mesh.wait_until(lambda: '"queue_overflow"' in mesh.record.path.read_text(), 30)
+
+
 def test_segment_is_one_interface_whose_links_fail_separately(tmp_path):
     links = [
         {"source": source, "target": target, "segment": 1} for source, target in ((0, 1), (0, 2), (1, 2))
