@@ -24,7 +24,6 @@ OPEN_SEEDS = [
     (5300402, "was not repaired within 60 s", "two daemons on one path never run at the same time"),
     (30106553, "at none of its locators", "an export is missing briefly after its origin changes"),
     (30108532, "only a detour connects", "a restarted node takes inherited exports for a membership"),
-    (30202229, "during migrations in one window", "a lost answer gives a flow to a clone that has yielded"),
     (30300171, "for over 12 s", "a node keeps an unrouted inherited locator while Notify waits"),
     (40100180, "during migrations in one window", "starting nodes put their only link on standby"),
     (40100317, "a smaller part kept the prefix", "a loss expires before the next one is detected"),
