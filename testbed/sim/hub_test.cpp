@@ -8,10 +8,10 @@ namespace {
 
 constexpr NodeIndex kLeafCount = 40;
 
-/// A chain of `hub_count` hubs, which are the first nodes, with kLeafCount leaves each.
-RunInput build_hubs(NodeIndex hub_count, std::uint64_t seed) {
+/// A chain of `hub_count` hubs, which are the first nodes, with `leaf_count` leaves each.
+RunInput build_hubs(NodeIndex hub_count, std::uint64_t seed, NodeIndex leaf_count = kLeafCount) {
   RunInput input{{.duration = 1s}, {.seed = seed, .group_sizes = {16, 32, 4, 4, 4, 4}}};
-  for (NodeIndex node = 0; node < hub_count * (1 + kLeafCount); ++node) {
+  for (NodeIndex node = 0; node < hub_count * (1 + leaf_count); ++node) {
     input.scenario.nodes.push_back({node});
     if (node == 0) continue;
     input.scenario.links.push_back({.source = node,
@@ -75,6 +75,55 @@ TEST_P(Hub, LeavesThatWereAloneRenumberOnce) {
   EXPECT_EQ(counts["renumbered"], kLeafCount);
   EXPECT_EQ(counts["network_founded"], 1);
   EXPECT_LT(report["reachable_s"], 1);
+}
+
+TEST_P(Hub, AdmitsLeavesInWindowsAndAddsVotersAfterwards) {
+  constexpr int kLargeLeafCount = 200;
+  RunInput input = build_hubs(1, GetParam(), kLargeLeafCount);
+  input.scenario.events = {{1s, {OperationKind::kPowerOff, {0}}}, {41s, {OperationKind::kStart, {0}}}};
+  input.scenario.duration = 45s;
+  Simulation simulation(input);
+  const auto count_leaf_voters = [&] {
+    return std::ranges::count_if(simulation.get_mesh().get_hosts(), [&](const Host& host) {
+      return &host != &simulation.get_mesh().get_host(0) &&
+             std::ranges::any_of(host.get_node()->get_status().committees,
+                                 [](const auto& committee) { return committee.voter_count > 1; });
+    });
+  };
+  int request_count = 0;
+  int arrival_count = 0;
+  simulation.get_mesh().get_recorder().add_observer([&](const RecordEntry& entry) {
+    const auto* event = std::get_if<EventEntry>(&entry.body);
+    const auto time_zero = simulation.get_time_zero();
+    if (event == nullptr || event->node == 0 || !time_zero || entry.time < *time_zero + 41s) return;
+    request_count += event->kind == "move_step" && event->detail.starts_with("commit") ? 1 : 0;
+    EXPECT_LE(request_count - arrival_count, 96);
+    if (event->kind == "renumbered" && ++arrival_count == kLargeLeafCount) {
+      EXPECT_EQ(count_leaf_voters(), 0);
+    }
+  });
+  EXPECT_EQ(simulation.run_scenario()["passed"], true);
+  EXPECT_EQ(arrival_count, kLargeLeafCount);
+  EXPECT_GT(count_leaf_voters(), 0);
+}
+
+TEST_P(Hub, NextToAFullGroupFoundsItsOwn) {
+  RunInput input = build_hubs(2, GetParam());
+  input.scenario.nodes[1].up = false;
+  // The leaves of the second hub are heard before the first hub's full group can divide.
+  input.scenario.links[0].delay_ms = 8;
+  // These fill the three groups of the first hub.
+  for (int index = 1; index <= 7; ++index) {
+    const auto node = static_cast<NodeIndex>(input.scenario.nodes.size());
+    input.scenario.nodes.push_back({.id = node, .up = false});
+    input.scenario.links.push_back({.source = node, .target = 0, .rate_kbit = 10'000, .delay_ms = 1});
+    input.scenario.events.push_back({index * 2s, {OperationKind::kStart, {node}}});
+  }
+  input.scenario.events.push_back({20s, {OperationKind::kStart, {1}}});
+  input.scenario.duration = 25s;
+  auto [report, counts] = count_events(input, 0s);
+  EXPECT_EQ(counts["division"], 0);
+  EXPECT_EQ(counts["renumbered"], kLeafCount);
 }
 
 }  // namespace

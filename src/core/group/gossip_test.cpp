@@ -40,6 +40,29 @@ struct Member : TestLayers {
   std::int64_t drift_ppm;
 };
 
+TEST(Gossip, AHubWithoutASlotSendsTheRoutesOfAGroupOnlyToVoters) {
+  TestLayers hub(JoinBacklog::kMinSize);
+  Membership& group = hub.add_working_group(kGroup, 1, {.network_id = 5, .grant = 1});
+  const std::vector<NeighborStatus> leaves = hub.links.get_neighbors();
+  for (const NeighborStatus& leaf : leaves) {
+    hub.groups.set_summary(
+        leaf.id, {.memberships = {{kGroup, 1, 1}}, .is_leaf = true, .export_filter = ExportFilter::kNone});
+  }
+  const NeighborId voter = leaves.back().id;
+  group.routes.apply_update(
+      voter, {.routes = {{{DestinationKind::kVoter, hub.links.get_neighbor(voter).incarnation}}}});
+  const auto sends_routes = [&](NeighborId leaf) {
+    hub.groups.poll();
+    const auto message = decode_message<GossipMessage>(hub.gossip.produce_message(leaf));
+    return std::ranges::count(message.value().updates, 1U, &ScopeUpdate::handle) > 0;
+  };
+  EXPECT_FALSE(sends_routes(leaves.front().id));
+  EXPECT_TRUE(sends_routes(voter));
+  hub.groups.get_own_state().add_binding(
+      {.parent = kGroup, .grant = 2, .deadline = hub.context.now + TestLayers::kLease});
+  EXPECT_TRUE(sends_routes(leaves.front().id));
+}
+
 TEST(Gossip, ReceiverOfAShorterLeaseSendsItsClockSooner) {
   for (const Duration lease : {Duration(30s), TestLayers::kLease}) {
     Member sender(1h, 0);

@@ -47,6 +47,25 @@ class RouteAggregatorTest : public testing::Test, public TestLayers {
   std::map<Ipv6Prefix, KernelRoute> kernel_routes;
 };
 
+TEST(DefaultHop, EndsAtTheHubOfALeafThatCoordinatesUnlessEitherHasVersion030) {
+  for (const bool is_upgraded : {false, true}) {
+    TestLayers leaf;
+    const Membership& own_group = leaf.add_working_group(7, 1, {.network_id = 5, .grant = 1});
+    leaf.groups.set_summary(leaf.neighbor,
+                            {.memberships = {{7, 1, 1}}, .accepts_lookup_batches = is_upgraded});
+    EXPECT_EQ(select_default_hop(leaf.links, leaf.groups, own_group), is_upgraded ? leaf.neighbor : 0);
+
+    TestLayers hub(2);
+    Membership& group = *hub.groups.found_group(7, 1);
+    for (const NeighborStatus& peer : hub.links.get_neighbors()) {
+      hub.groups.set_summary(
+          peer.id, {.memberships = {{7, 1, 1}}, .is_leaf = true, .accepts_lookup_batches = is_upgraded});
+    }
+    group.routes.apply_update(hub.neighbor, {.routes = {{{DestinationKind::kVoter, 5}}}});
+    EXPECT_EQ(select_default_hop(hub.links, hub.groups, group), is_upgraded ? 0 : hub.neighbor);
+  }
+}
+
 TEST_F(RouteAggregatorTest, ALeafHasOneRoute) {
   apply_entries(
       {own_network, make_neighbor_entry(root.get_child(1)), make_neighbor_entry(root.get_child(2))});
