@@ -59,6 +59,7 @@ Fresh seeds 21 to 23, at `2e479f8`. Old and new ran in turn, and simulated times
 | Their mean stretch in hops | 1.24, 1.17, 1.19 | 1.29, 1.24, 1.24 | |
 | 1,000 nodes at 256 kbit/s, s | | 7.0, 6.9, 4.8 | |
 | 2,500 + 1,200 nodes, s | | 5.0, 5.2 | 12 |
+| 6,000 nodes, s | | 10.5, seed 21 at `69ad4ff` | 15 |
 | 300 joins at three hubs among 1,000, p99, s | | 2.1, 2.7, 1.8 | 2 |
 | 400 of 1,200 get power back, hubs 10 s later: `internet_recovery_p99_s` | | 6.6, seed 1 | 5 |
 
