@@ -22,7 +22,10 @@ Only the chosen ones were built.
 With real daemons, four flows keep their address through a drain and a restart of the home, and move after a failure of the former gateway's line or tunnel.
 Three known effects on IPv4 went with the mark bits: failed connections and a failover of 12 s beside a rule that restores marks, and an ignored `ip rule`.
 
+A review by another model found that the IPv6 flow which starts a session, such as a VPN after a boot, was not pinned: its first packet follows the hop-by-hop route. It is now recorded too.
+
 ## Open
 
+- A flow that never pauses keeps `ventoctl drain` waiting, as a TCP connection does.
 - An IPv6 SYN that is unanswered while a refusal restores the former gateway keeps the wrong slot, so the next change resets that connection. Before, that applied only to a return to slot 0. This is from the code, and has no test.
 - After a downgrade, 0.3.0 does not know the IPv4 connections that were opened before it. Its next failover leaves their UDP flows with the old lease until they pause, as one run with real daemons confirmed.

@@ -294,7 +294,9 @@ void GatewayDriver::update_pins(Instant now) {
     if (!pinner_) pinner_.emplace();
     std::set<std::string> mesh_bridges;
     if (firewall_ && firewall_->get_policy()) mesh_bridges = firewall_->get_policy()->mesh_bridges;
-    pinner_->set_state(now, *state, {get_stable_prefix(id_), mesh_bridges, !config_.lan_interface.empty()});
+    pinner_->set_state(
+        now, *state,
+        {get_stable_prefix(id_), mesh_bridges, learned_prefixes_, !config_.lan_interface.empty()});
   } catch (const std::system_error& error) {
     logger_.log_warning(error.what());
   }

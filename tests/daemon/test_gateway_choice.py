@@ -163,6 +163,22 @@ def test_udp_flows_stay_with_a_draining_gateway_until_it_returns_nothing(town, f
     far_uplink.wait_for_flows(flows, 10)
 
 
+def test_udp_flow_that_starts_the_session_stays_with_a_draining_gateway(network):
+    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
+    near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
+    start_announcing(near, UNCHECKED_GATEWAY)
+    host = add_home(network, router)
+    wait_until(lambda: get_gateways(router) == {get_stable_address(near), None})
+    flow = UdpFlow(host, SERVERS[0])
+    near_uplink.wait_for_flows([flow])
+    wait_until(lambda: get_gateways(router) == {get_stable_address(near)})
+    start_announcing(far, UNCHECKED_GATEWAY)
+    near.start_process([*near.files.get_ventoctl_command(), "drain"])
+    wait_until(lambda: list_choices(router) == {(get_stable_address(far), "drained")})
+    far_uplink.wait_for_flows([UdpFlow(host, SERVERS[0])], 5)
+    assert flow.query_source(5) == near_uplink.addresses[SERVERS[0]]
+
+
 def test_udp_flows_leave_a_silent_gateway_and_do_not_return(town):
     router, host, near_uplink, far_uplink = town
     flows = [UdpFlow(client, server) for client in (host, router) for server in SERVERS]

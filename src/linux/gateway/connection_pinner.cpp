@@ -74,13 +74,14 @@ void queue_session_jumps(const std::function<RuleWriter(const char*)>& add_rule,
 
 /// The kernel passes only the first packet of a connection through these chains.
 void queue_recording_chains(NftablesTable& table, const ConnectionPinner::State& state,
-                            const Ipv6Prefix& stable_prefix) {
+                            const ConnectionPinner::Site& site) {
   constexpr const char* kRecordChain = "record";
   constexpr const char* kTranslateChain = "translate";
   // Another program's translation would skip a later chain.
   table.queue_base_chain(kRecordChain, NF_INET_POST_ROUTING, kMarkingPriority, "nat");
   const auto add_rule = [&](std::uint8_t protocol) {
-    return match_internet_packet(match_protocol(table.queue_rule(kRecordChain), protocol), stable_prefix);
+    return match_internet_packet(match_protocol(table.queue_rule(kRecordChain), protocol),
+                                 site.stable_prefix);
   };
   // With a second route, the chain that selects the route of a SYN also records it.
   if (state[0].slot != 0 && !has_second_route(state[0]))
@@ -90,6 +91,12 @@ void queue_recording_chains(NftablesTable& table, const ConnectionPinner::State&
         .match_metadata(NFT_META_OIFNAME, pad_name(device))
         .set_connection_mark(kSlotMarks, get_packet_mark(state[0].slot));
   }
+  // The flow that starts a session follows the hop-by-hop route to the same gateway.
+  for (const Ipv6Prefix& prefix : site.fixed_prefixes)
+    table.queue_rule(kRecordChain).match_prefix(kDestination, prefix).accept_packet();
+  add_rule(IPPROTO_UDP)
+      .match_next_hop(kDaemonLinkLocalSpace)
+      .set_connection_mark(kSlotMarks, get_packet_mark(state[0].slot));
   const std::uint32_t lease = state[1].ipv4_addresses.at(state[1].slot);
   if (lease == 0) return;
   table.queue_base_chain(kTranslateChain, NF_INET_POST_ROUTING, kPinnedTranslationPriority, "nat");
@@ -173,8 +180,8 @@ void queue_bypass_marks(NftablesTable& table, const GatewaySlots& slots, const I
 }
 
 void queue_chains(NftablesTable& table, const ConnectionPinner::State& state,
-                  const Ipv6Prefix& stable_prefix) {
-  queue_recording_chains(table, state, stable_prefix);
+                  const ConnectionPinner::Site& site) {
+  queue_recording_chains(table, state, site);
   if (std::ranges::none_of(state, has_second_route)) return;
   table.queue_base_chain(kPreroutingChain, NF_INET_PRE_ROUTING, kMarkingPriority);
   table.queue_base_chain(kOutputChain, NF_INET_LOCAL_OUT, kMarkingPriority, "route");
@@ -186,9 +193,9 @@ void queue_chains(NftablesTable& table, const ConnectionPinner::State& state,
   }
   if (state[1].has_former_gateway) queue_ipv4_marks(table, state[1]);
   if (state[0].is_bypassed) {
-    queue_bypass_marks(table, state[0], stable_prefix);
+    queue_bypass_marks(table, state[0], site.stable_prefix);
   } else if (state[0].has_former_gateway) {
-    queue_ipv6_marks(table, state[0], stable_prefix);
+    queue_ipv6_marks(table, state[0], site.stable_prefix);
   }
 }
 
@@ -241,14 +248,13 @@ void ConnectionPinner::replace_tables(const State& state, const Site& site) {
     if (needs_table(state, site)) {
       table_.queue_creation();
       queue_fragment_exemption(table_, site.mesh_bridges);
-      queue_chains(table_, state, site.stable_prefix);
+      queue_chains(table_, state, site);
     }
     table_.commit_transaction();
     table_.record_content();
   }
   if (std::ranges::any_of(state, has_second_route)) {
-    guard_table_.replace_content(
-        [&](NftablesTable& table) { queue_chains(table, state, site.stable_prefix); });
+    guard_table_.replace_content([&](NftablesTable& table) { queue_chains(table, state, site); });
   } else {
     guard_table_.remove_table();
   }

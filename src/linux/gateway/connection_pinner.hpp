@@ -48,6 +48,8 @@ class ConnectionPinner {
   struct Site {
     Ipv6Prefix stable_prefix;
     std::set<std::string> mesh_bridges;
+    /// The learned prefixes, whose flows belong to no default gateway.
+    std::vector<Ipv6Prefix> fixed_prefixes;
     /// Without a LAN, a node that has always had slot 0 needs no table, and so no connection tracking.
     bool has_lan = false;
 
