@@ -88,7 +88,7 @@ def test_long_stalls_of_links_cause_no_loop(list_violations, tmp_path):
 def test_stalls_of_4_s_lose_no_packet_and_renumber_nobody(list_violations, tmp_path):
     scenario = generate_cold_start(1, "--nodes 100 --flow-count 50 --duration-s 25")
     scenario["simulator"] = {"link_stall_s": 4}
-    list_violations(scenario, 1)
+    assert list_violations(scenario, 1, "group_connectivity", "traffic_continuity") == []
     report = read_report(tmp_path, 1)
     assert [report[name] for name in ("undelivered_packet_count", "renumbered_count", "loop_count")] == [
         0,

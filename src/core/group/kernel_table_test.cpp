@@ -91,6 +91,7 @@ TEST(KernelTable, AFallbackRouteToAnOwnGroupEndsNoInheritedRouteInsideIt) {
   node.groups.poll();
   scope.set_origins(DestinationKind::kChild, {});
   scope.apply_update(node.neighbor, {.routes = {{{DestinationKind::kChild, 3}, kFallbackCost, 2}}});
+  // A member that has just stopped originating the child selects no other path during the hold time.
   node.context.now += kRouteHoldTime;
   scope.poll();
   KernelTable table(node.context, node.daemon, node.links, node.groups, {{group.get_child(1).to_ipv6(), 7}});

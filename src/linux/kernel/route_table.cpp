@@ -120,13 +120,12 @@ void KernelRouteTable::replace_routes(std::vector<KernelRoute> routes) {
   set_preferred_sources(sources);
   // The daemon is about to release the permit of the previous route, which could then loop. Until the
   // reconciliation succeeds, the packets of a refused route are dropped.
-  for (const KernelRoute& route : routes) {
-    if (!kLocatorSpace.contains(route.prefix)) continue;
-    for (const KernelRoute& attempt : {route, KernelRoute{route.prefix}}) {
-      rtnetlink_.queue_change(Change::kReplace, make_entries(attempt).front());
-      if (rtnetlink_.commit_changes()) break;
-    }
-  }
+  std::erase_if(routes, [](const KernelRoute& route) { return !kLocatorSpace.contains(route.prefix); });
+  for (const KernelRoute& route : routes)
+    rtnetlink_.queue_change(Change::kReplace, make_entries(route).front());
+  for (const std::size_t index : rtnetlink_.commit_and_list_failures())
+    rtnetlink_.queue_change(Change::kReplace, make_entries({routes[index].prefix}).front());
+  rtnetlink_.commit_changes();
 }
 
 void KernelRouteTable::rewrite_routes(InterfaceIndex index) {

@@ -217,7 +217,8 @@ void Rtnetlink::queue_change(Change change, const NeighborEntry& entry) {
   if (entry.mac_address) put_attribute(message, NDA_LLADDR, *entry.mac_address);
 }
 
-bool Rtnetlink::commit_changes() {
+std::vector<std::size_t> Rtnetlink::commit_and_list_failures() {
+  std::vector<std::size_t> failed_indexes;
   const std::vector<QueuedChange> changes = std::exchange(queued_changes_, {});
   const std::vector<int> errors = client_.send_requests();
   for (std::size_t index = 0; index < errors.size(); ++index) {
@@ -226,9 +227,9 @@ bool Rtnetlink::commit_changes() {
     if (error == 0 || (is_removal ? is_absence_error(error) : error == EEXIST)) continue;
     if (changes[index].is_optional && is_unsupported_error(error)) continue;
     record_failure(error, fmt::format("cannot {} {}", is_removal ? "remove" : "set", changes[index].subject));
-    return false;
+    failed_indexes.push_back(index);
   }
-  return true;
+  return failed_indexes;
 }
 
 bool Rtnetlink::dump_messages(std::uint16_t type, const NetlinkHandler& handler,

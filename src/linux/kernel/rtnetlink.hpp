@@ -147,7 +147,9 @@ class Rtnetlink {
   void queue_change(Change change, const RuleEntry& entry);
   void queue_change(Change change, const NeighborEntry& entry);
   /// Returns true if every queued change took effect. Removing an absent entry succeeds.
-  bool commit_changes();
+  bool commit_changes() { return commit_and_list_failures().empty(); }
+  /// Returns the queue indexes of the changes that did not take effect.
+  std::vector<std::size_t> commit_and_list_failures();
 
   /// Returns no value if the dump failed. No change may be queued.
   template <typename Entry>
