@@ -22,7 +22,9 @@ Typical / worst outage in seconds, with flows of 100 packets a second on the rad
 | The same, hubs lose power | 0.29 and 0.34 / 0.38; one run had no outage | 0.05 to 0.09 / 0.12 |
 
 The real runs were side by side on a busy host, and their second column includes other changes to routing. The simulated outages of 0.3 s and more match the time of a suspicion,
-which a detour that leaves the group waits for; we did not trace them. BIRD was not run again.
+which a detour that leaves the group waits for; we did not trace them.
+With 100 real daemons, the typical outage of three runs was 0.09, 0.10 and 0.33 s for cuts and 0.28 to 0.34 s for hubs, against 0.15 to 0.17 s for BIRD with BFD. **The target for hubs is missed there.**
+With half of 30 routers on 0.3.0, hubs cost 0.12 to 0.23 s, but loops lasted 23 to 175 ms, against at most 20 ms with 0.3.0 alone.
 
 | **Simulated**, 150 nodes, 40 flows, four seeds: undelivered packets | Before | After |
 |---|---|---|
