@@ -4,6 +4,8 @@
 // packets only after updating the kernel. A completed wave therefore proves that every connected member has
 // applied what the initiator knew when it started the wave.
 //
+// An announcement does not wait for stubs: see is_paused.
+//
 // A wave does not wait for a silent neighbor that has been suspect for kWaveSuspicionTimeout. It reaches that
 // node over any other link. In a large group, some link is always between its failure and the end of its
 // adjacency. The result of a kSwitch or kNetworkChange wave is then *provisional*. A final one follows once

@@ -3,7 +3,8 @@
 //
 //   kCommit    Ask the destination for a slot. The grant attaches the nodes that relay it.
 //   kAttach    Publish the binding. The members join the destination's scope and learn its routes.
-//   kAnnounce  A wave through the mover: every member has the new locator and originates the new prefix.
+//   kAnnounce  A wave through the mover: every member has the new locator and routes the new prefix. A hub
+//              answers for its stubs, and passes the switch to each only after that stub's own answer.
 //   kConfirm   A wave through the destination: every member routes the new prefix.
 //   kNotify    Waves that start with kConfirm: every node that routes the old network routes the new one.
 //   kSwitch    Prefer the new binding. A wave through the mover: every member prefers it.
