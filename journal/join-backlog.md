@@ -91,6 +91,9 @@ The second was rounds: each message to all 600 leaves costs 0.3 s, with its ackn
 
 With the fresh seeds 21 to 23, it took 4.8, 4.8 and 4.6 s after 10 s, and 3.3 s each after 70 s. After 400 s it took 3.2 s with one seed. None had a violation. **The target of 3 s is missed.**
 
+One run with 601 real daemons, on ideal links and a busy server without a CPU limit: the hub returned in 2.2 s after 10 s, and in 2.5 s after 35 s. Its peak RSS was 11.7 and 15.1 MiB,
+of which 7 MiB were anonymous memory at the end. **The target of 8 MiB is missed,** and the heap is still not profiled.
+
 Three hubs that return among 1,000 nodes at 256 kbit/s still had 74 networks after 25 s. The Confirm of their new groups took 4 s, so the backlog timed out, and 100 leaves published their networks.
 A group that skips Confirm may be unreachable while a route to a previous holder of its position remains, but its nodes had no routed locator before.
 Without that Confirm, with a plan from 17 leaves on, and with a group of its own for a hub next to a full one, all were reachable after 3.1 s and settled after 15 s (one run).
