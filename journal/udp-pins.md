@@ -29,3 +29,6 @@ A review by another model found that the IPv6 flow which starts a session, such 
 - A flow that never pauses keeps `ventoctl drain` waiting, as a TCP connection does.
 - An IPv6 SYN that is unanswered while a refusal restores the former gateway keeps the wrong slot, so the next change resets that connection. Before, that applied only to a return to slot 0. This is from the code, and has no test.
 - After a downgrade, 0.3.0 does not know the IPv4 connections that were opened before it. Its next failover leaves their UDP flows with the old lease until they pause, as one run with real daemons confirmed.
+- A release dumps the tracking table before the routes change, and the kernel walks one hash table for all namespaces of a host. With 260 real homes without a LAN on one host, a failover took up to 5.5 and 5.8 s,
+  although all had chosen their gateway after 1.2 s. Such homes have no recorded flow and now skip the dump: 1.4 s, in one run on a host with less load. Homes with a LAN still dump, which was not
+  measured with many homes or on a router. Releasing after the route change would let new connections go first.

@@ -228,9 +228,10 @@ ConnectionPinner::ConnectionPinner()
 
 void ConnectionPinner::set_state(Instant now, const State& state, const Site& site) {
   if (state != state_ || site != site_ || (needs_table(state, site) && table_.has_changed())) {
+    const bool had_table = !state_ || !site_ || needs_table(*state_, *site_);
     site_.reset();
     replace_tables(state, site);
-    for (const bool is_ipv4 : {false, true}) apply_change(is_ipv4, state.at(is_ipv4 ? 1 : 0));
+    for (const bool is_ipv4 : {false, true}) apply_change(is_ipv4, state.at(is_ipv4 ? 1 : 0), had_table);
     state_ = state;
     site_ = site;
   }
@@ -260,7 +261,7 @@ void ConnectionPinner::replace_tables(const State& state, const Site& site) {
   }
 }
 
-void ConnectionPinner::apply_change(bool is_ipv4, const GatewaySlots& slots) {
+void ConnectionPinner::apply_change(bool is_ipv4, const GatewaySlots& slots, bool had_table) {
   const GatewaySlots previous = state_ ? state_->at(is_ipv4 ? 1 : 0) : slots;
   for (const std::uint32_t lease : previous.ipv4_addresses) {
     if (lease != 0 && std::ranges::count(slots.ipv4_addresses, lease) == 0)
@@ -272,7 +273,7 @@ void ConnectionPinner::apply_change(bool is_ipv4, const GatewaySlots& slots) {
   if (slots.has_former_gateway &&
       (!state_ || (is_new_gateway ? slots.is_voluntary : retention.has_value()))) {
     retention = Retention{};
-  } else if (std::exchange(retention, std::nullopt) || is_new_gateway) {
+  } else if (std::exchange(retention, std::nullopt) || (is_new_gateway && had_table)) {
     release_connections(is_ipv4, slots);
   }
 }

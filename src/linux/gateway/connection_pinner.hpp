@@ -71,7 +71,8 @@ class ConnectionPinner {
   };
 
   void replace_tables(const State& state, const Site& site);
-  void apply_change(bool is_ipv4, const GatewaySlots& slots);
+  /// Without `had_table` no connection is recorded, which saves a walk of the kernel's hash table.
+  void apply_change(bool is_ipv4, const GatewaySlots& slots, bool had_table);
   void poll_retention(Instant now, bool is_ipv4);
   void set_rules(bool is_ipv4, bool are_present);
 
