@@ -75,3 +75,17 @@ After 1 s, one of them returned to its previous next hop, which was the other. L
 | 40100317 | [loss-expires-before-the-next-split.md](loss-expires-before-the-next-split.md) |
 | 50200432 and 50200672, fixed | [route-hold-of-a-leaf.md](route-hold-of-a-leaf.md) |
 | 50203775, fixed | [lookup-in-a-cut-off-group.md](lookup-in-a-cut-off-group.md) |
+
+## Fresh seeds at `ad35c1e`
+
+Of 940 seeds from 82000001 (600 `mixed`, 40 `radio` and 100 of each of the three other kinds), 3 failed and 55 were inconclusive. None had a duplicate. At `d19d5ba`, none of 1,560 had failed.
+The three are not traced. Each scenario also ran under the timings of seeds 1 to 24, where any failure counts:
+
+| Seed | Symptom | Failures at `ad35c1e` | `d19d5ba` | 0.3.0 |
+|---|---|--:|--:|--:|
+| `move-restarts` 82000078 | A hub removes its old locator 1 s after its switch, with identities in levels 3 to 6 only, and its level-2 group has three parts | 14 | 0 | 9 |
+| `mixed` 82000183 | Two migrating nodes answer at none of their locators | 3 | 2 | 0 |
+| `mixed` 82000401 | Flows are out for over 12 s after the last fault | 0 | 0 | 0 |
+
+The first is a regression against `d19d5ba`. It fails 0, 3, 3 and 14 times at `d2e812e`, `cb4dab4`, `b5716fa` and `3bfa22b`. The group's other members had left it
+5 s or more before. The hub and the three had all deprecated their locators in it, and the three removed theirs within 0.7 s of the hub. Why the hub had no identity at level 2 is open.

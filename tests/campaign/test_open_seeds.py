@@ -56,6 +56,9 @@ OPEN_SEEDS = [
     (60304905, "during migrations in one window", "not traced"),
     (60306913, "during migrations in one window", "not traced"),
     (77100026, "for over 12 s", "two networks merge in which nodes have the same key"),
+    (82000078, "disconnected without a fault", "not traced"),
+    (82000183, "at none of its locators", "not traced"),
+    (82000401, "for over 12 s", "not traced"),
     (93000828, "has a redundant identity", "a merge into a nearly full address space takes two minutes"),
 ]
 # These were in regression-seeds.txt. Each has at most one violation, and returns once its cause is gone.
