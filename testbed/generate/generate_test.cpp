@@ -234,6 +234,17 @@ TEST(Churn, SplitLeavesTwoConnectedParts) {
   }
 }
 
+TEST(GenerateTest, PeakFlowsOfThreeValleysCrossNoBridge) {
+  const Scenario scenario = generate_scenario(
+      "three-valleys", {.load_profile = LoadProfile::kPeak, .island_sizes = {200, 200, 200}});
+  EXPECT_EQ(std::ranges::count(scenario.links, false, &ScenarioLink::up), 2);
+  EXPECT_EQ(scenario.events.front().at, 20s);
+  EXPECT_EQ(std::ranges::count(scenario.nodes, true, &ScenarioNode::is_gateway), 3);
+  // The crowd follows the valleys, and belongs to the first.
+  const auto get_valley = [](NodeIndex node) { return node < 600 ? node / 200 : 0; };
+  for (const ScenarioFlow& flow : scenario.flows) EXPECT_EQ(get_valley(flow.source), get_valley(flow.target));
+}
+
 TEST(GenerateTest, PeakProfileHasItsStatedValues) {
   const Scenario light = generate_scenario("merge", {});
   const Scenario peak = parse_scenario(format_scenario(

@@ -182,12 +182,23 @@ Scenario build_three_valleys(const GeneratorOptions& options, Random& random) {
   auto [scenario, members, bridges] = build_islands(options, {2500, 2000, 1200}, random);
   const NodeList outage_region =
       find_peripheral_region(scenario, members[1].front(), scenario.nodes.size() / 10);
-  scenario.links[bridges.front().link].up = true;
+  add_link_event(scenario, 0s, kLinkUp, {bridges.front()});
   add_link_event(scenario, kFirstEventTime, kLinkUp, {bridges.begin() + 1, bridges.end()});
   add_crowd(scenario, members.front(), options.crowd_size, options.hub_count, 40s, random);
   add_partition(scenario, members.back(), 80s);
   add_power_loss(scenario, outage_region, 115s + kOutageDuration);
   return scenario;
+}
+
+/// Removes a link_up at time 0, and returns its links. They are up from the start, but the profiles treat
+/// their two sides as islands, so that no flow is drawn across a bridge that cannot carry it.
+LinkList take_initial_bridges(Scenario& scenario) {
+  if (scenario.events.empty() || scenario.events.front().at > 0s ||
+      scenario.events.front().operation.kind != kLinkUp)
+    return {};
+  LinkList bridges = std::move(scenario.events.front().operation.links);
+  scenario.events.erase(scenario.events.begin());
+  return bridges;
 }
 
 constexpr std::array<ScenarioKind, 14> kKinds{{
@@ -238,6 +249,7 @@ Scenario generate_scenario(std::string_view kind_name, const GeneratorOptions& o
   if (kind == kKinds.end()) throw InputError(fmt::format("unknown scenario kind \"{}\"", kind_name));
   Random random(options.seed);
   Scenario scenario = kind->build_scenario(options, random);
+  const LinkList initial_bridges = take_initial_bridges(scenario);
   add_segments(scenario, options.segment_count, options.max_segment_size, random);
   if (options.link_profile == LinkProfile::kRadio) apply_radio_profile(scenario, random);
   if (options.link_profile == LinkProfile::kRandomRates || options.link_profile == LinkProfile::kFastBackbone)
@@ -246,6 +258,7 @@ Scenario generate_scenario(std::string_view kind_name, const GeneratorOptions& o
   if (options.load_profile == LoadProfile::kPeak) apply_peak_profile(scenario, random);
   add_hub_gateways(scenario, options.gateway_count, random);
   add_background_load(scenario, options.background_percent);
+  for (const DirectedLink& bridge : initial_bridges) scenario.links[bridge.link].up = true;
   scenario.duration = options.duration.value_or(get_default_duration(scenario));
   std::erase_if(scenario.events, [&](const ScenarioEvent& event) { return event.at > scenario.duration; });
   return scenario;
