@@ -23,6 +23,7 @@ struct Options {
   bool validate = false;
   bool follow = false;
   bool merge = false;
+  bool prints_all_violations = false;
 };
 
 void write_file(const std::string& path, const std::string& text) {
@@ -71,6 +72,8 @@ void print_merged_record(const Scenario& scenario, const Options& options) {
 
 int check_records(const Scenario& scenario, const Options& options) {
   Checker checker(scenario);
+  if (options.prints_all_violations)
+    checker.set_violation_handler([](const std::string& line) { std::cout << line; });
   std::optional<HtmlReport> html;
   if (!options.html_path.empty()) html.emplace(scenario);
   bool has_end = false;
@@ -99,6 +102,8 @@ int run_command(int argument_count, char** arguments) {
       ->needs(records);
   app.add_option("--html", options.html_path, "Write a self-contained page that replays the run to FILE")
       ->type_name("FILE")
+      ->needs(records);
+  app.add_flag("--all-violations", options.prints_all_violations, "Print every violation before the summary")
       ->needs(records);
   app.add_flag("--merge", options.merge,
                "Print the records as one, with corrected clocks, and do not judge them")

@@ -59,6 +59,7 @@ Report run_with_debug_output(const DebugOptions& options, Simulation& simulation
     mesh.get_recorder().add_observer([&](const RecordEntry& entry) {
       std::cout << format_trace_line(mesh, entry, options.trace_filter) << std::flush;
     });
+    simulation.set_violation_handler([](const std::string& line) { std::cout << line << std::flush; });
   }
   for (const double time_s : options.dump_times_s) {
     mesh.get_scheduler().schedule_action(convert_seconds(time_s), [&] {

@@ -72,7 +72,7 @@ class Checker::Components {
   }
 
   std::string describe_unsettled_state() { return convergence_.describe_unsettled_state(); }
-  [[nodiscard]] const Verdicts& get_verdicts() const { return verdicts_; }
+  [[nodiscard]] Verdicts& get_verdicts() { return verdicts_; }
   [[nodiscard]] const MeshState& get_mesh() const { return mesh_; }
 
   Report finish_run() {
@@ -404,6 +404,10 @@ class Checker::Components {
 
 Checker::Checker(const Scenario& scenario) : components_(std::make_unique<Components>(scenario)) {}
 Checker::~Checker() = default;
+
+void Checker::set_violation_handler(const ViolationHandler& handler) {
+  components_->get_verdicts().set_violation_handler(handler);
+}
 
 void Checker::add_entry(const RecordEntry& entry) { components_->add_entry(entry); }
 Progress Checker::get_progress() { return components_->get_progress(); }

@@ -2,6 +2,7 @@
 // Its memory depends on the size of the mesh, not on the length of the run.
 #pragma once
 
+#include <functional>
 #include <nlohmann/json.hpp>
 
 #include "check/record.hpp"
@@ -11,6 +12,9 @@ namespace vento {
 
 /// The fields are listed in docs/scenarios.md. `report["passed"]` selects exit status 0 or 1.
 using Report = nlohmann::ordered_json;
+
+/// Receives one line of text with the time, the promise and the message.
+using ViolationHandler = std::function<void(const std::string&)>;
 
 struct Progress {
   /// All connected pairs have working routes.
@@ -33,6 +37,8 @@ class Checker {
   explicit Checker(const Scenario& scenario);
   ~Checker();
 
+  /// `handler` gets every violation when it is found. The report lists only the first of each promise.
+  void set_violation_handler(const ViolationHandler& handler);
   /// Entries with equal times form one atomic step. A time in the past counts as the current time.
   void add_entry(const RecordEntry& entry);
 

@@ -23,6 +23,12 @@ void Verdict::add_finding(Findings& findings, Duration time, const std::vector<N
   findings.list.push_back({{"t", to_seconds(time)}, {"nodes", ids}, {"message", message}});
 }
 
+void Verdict::add_violation(Duration time, const std::vector<NodeIndex>& nodes, const std::string& message) {
+  add_finding(violations_, time, nodes, message);
+  if (violation_handler_)
+    violation_handler_(fmt::format("{:11.6f} violation {}: {}\n", to_seconds(time), name_, message));
+}
+
 Report Verdict::to_json() const {
   const char* status = check_count_ == 0 ? "untested" : "held";
   if (inconclusive_.count > 0) status = "inconclusive";
@@ -40,6 +46,11 @@ void Verdicts::add_strict_violation(Verdict& promise, Duration time, const std::
                                     const std::string& message) {
   strict_checks.add_violation(time, nodes, message);
   promise.add_violation(time, nodes, message);
+}
+
+void Verdicts::set_violation_handler(const ViolationHandler& handler) {
+  for (const auto& [name, member] : kPromises) (this->*member).set_violation_handler(name, handler);
+  end_conditions.set_violation_handler("end_conditions", handler);
 }
 
 std::size_t Verdicts::get_violation_count() const {

@@ -13,8 +13,11 @@ class Verdict {
   explicit Verdict(const Scenario& scenario) : scenario_(scenario) {}
 
   void add_checks(std::uint64_t count = 1) { check_count_ += count; }
-  void add_violation(Duration time, const std::vector<NodeIndex>& nodes, const std::string& message) {
-    add_finding(violations_, time, nodes, message);
+  void add_violation(Duration time, const std::vector<NodeIndex>& nodes, const std::string& message);
+  /// `name` must outlive the verdict.
+  void set_violation_handler(std::string_view name, ViolationHandler handler) {
+    name_ = name;
+    violation_handler_ = std::move(handler);
   }
   /// For an observation that the record can neither confirm nor rule out as a violation.
   void add_inconclusive(Duration time, const std::vector<NodeIndex>& nodes, const std::string& message) {
@@ -35,6 +38,8 @@ class Verdict {
                    const std::string& message) const;
 
   const Scenario& scenario_;
+  std::string_view name_;
+  ViolationHandler violation_handler_;
   std::uint64_t check_count_ = 0;
   Findings violations_;
   Findings inconclusive_;
@@ -53,6 +58,7 @@ struct Verdicts {
   /// Adds a violation to `promise`, and lists it in `strict_checks` too.
   void add_strict_violation(Verdict& promise, Duration time, const std::vector<NodeIndex>& nodes,
                             const std::string& message);
+  void set_violation_handler(const ViolationHandler& handler);
   [[nodiscard]] std::size_t get_violation_count() const;
   void write_report(Report& report) const;
 

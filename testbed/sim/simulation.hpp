@@ -23,6 +23,7 @@ class Simulation {
   /// Returns the checker's progress, which is updated every kProgressInterval.
   [[nodiscard]] const Progress& get_progress() const { return progress_; }
   [[nodiscard]] const Checker& get_checker() const { return checker_; }
+  void set_violation_handler(const ViolationHandler& handler) { checker_.set_violation_handler(handler); }
   /// Adds an event after time 0. It takes effect exactly as if it ended the scenario file's list.
   void schedule_event(const ScenarioEvent& event);
   /// Replaces Scenario::duration during the run.
