@@ -58,6 +58,17 @@ def test_a_hub_and_its_sectors_share_a_host():
     assert list(Counter(host_indexes.values()).values()) == [11] * 4
 
 
+def test_an_oversized_sector_takes_the_first_host_and_leaves_none_empty():
+    document = create_chain(20)
+    for leaf in range(20, 80):
+        document["nodes"].append({"id": leaf})
+        document["links"].append({"source": 12, "target": leaf, "segment": 1})
+    node_counts = Counter(assign_hosts(parse_scenario(document), 10).values())
+    assert sorted(node_counts) == list(range(10))
+    assert node_counts.pop(0) >= 61
+    assert max(node_counts.values()) <= 3
+
+
 def start_merge(hosts, directory, *options):
     """The start times differ, as they do between hosts whose clocks differ."""
     flows = [{"source": 3, "target": 8, "rate_pps": 100}, {"source": 8, "target": 0, "rate_pps": 20}]

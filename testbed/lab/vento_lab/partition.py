@@ -53,13 +53,18 @@ def _divide_graph(graph: _Graph, weights: Mapping[int, int], part_count: int) ->
     """Bisects `graph` recursively, each time across the axis that cuts the fewest links."""
     if part_count == 1:
         return [list(graph)]
+    if part_count >= len(graph):
+        return [[node] for node in graph]
     first_part_count = part_count // 2
     weight = sum(weights[node] for node in graph) * first_part_count // part_count
     orders = [_sort_along_axis(graph, index) for index in range(_AXIS_COUNT)]
     first_side = min(
-        (_take_nodes(order[::step], weights, weight) for order in orders for step in (1, -1)),
+        filter(None, (_take_nodes(order[::step], weights, weight) for order in orders for step in (1, -1))),
         key=lambda side: sum(neighbor not in side for node in side for neighbor in graph[node]),
     )
+    # Neither side gets more parts than it has nodes.
+    second_size = len(graph) - len(first_side)
+    first_part_count = max(min(first_part_count, len(first_side)), part_count - second_size)
     first, second = (
         {node: [neighbor for neighbor in graph[node] if neighbor in side] for node in sorted(side)}
         for side in (first_side, graph.keys() - first_side)
@@ -85,6 +90,18 @@ def _find_representatives(scenario: Scenario) -> dict[int, int]:
     return representatives
 
 
+def _cap_weights(weights: Mapping[int, int], part_count: int) -> dict[int, int]:
+    """Lowers the weights above a part's share to that share, since such a node fills only one part."""
+    remaining_weight = sum(weights.values())
+    for weight in sorted(weights.values(), reverse=True)[: part_count - 1]:
+        if weight * part_count <= remaining_weight:
+            break
+        remaining_weight -= weight
+        part_count -= 1
+    share = -(-remaining_weight // part_count)
+    return {node: min(weight, share) for node, weight in weights.items()}
+
+
 @lru_cache(maxsize=1)
 def assign_hosts(scenario: Scenario, host_count: int) -> Mapping[int, int]:
     """Returns each node's host index. The result depends only on the arguments."""
@@ -96,6 +113,9 @@ def assign_hosts(scenario: Scenario, host_count: int) -> Mapping[int, int]:
         if source != target:
             graph[source].append(target)
             graph[target].append(source)
-    parts = _divide_graph(graph, weights, host_count)
+    parts = _divide_graph(graph, _cap_weights(weights, host_count), host_count)
+    # The hosts that segments force to take over twice their share come first, largest first.
+    max_weight = 2 * len(scenario.nodes) / host_count
+    parts.sort(key=lambda part: -max(max_weight, sum(weights[node] for node in part)))
     host_indexes = {node: index for index, part in enumerate(parts) for node in part}
     return {node: host_indexes[representative] for node, representative in representatives.items()}

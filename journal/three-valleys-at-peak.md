@@ -1,0 +1,18 @@
+# Three valleys at the evening peak
+
+6,000 nodes merge, admit a crowd, are partitioned, and lose the power of 570 routers and of whole machines, with the peak profile.
+
+## Questions
+
+1. Which promises do real daemons break in this scenario, and why? It has never run with routers' CPUs, sectors and gateways.
+2. Do delay and jitter between machines, and the loss of a whole machine, add causes of their own?
+
+One 32-core host cannot answer them. 300 daemons with the lab take about 6 cores, so 6,000 need 120 on average and twice that at the peaks:
+32 machines of 8 cores. The simulator advances 0.35 s per second on 8 threads at this size, and its hosts never stall.
+
+## Faults of the test bed
+
+| Fault | Evidence | Change |
+|---|---|---|
+| The first bridge starts up, so the profile drew servers across it | 470 flow packets a second dropped at 256 kbit/s, before any event | Each valley has its own servers and gateways |
+| With 1,000 hosts, a hub and its sectors counted as 30 hosts' share | 49 hosts without a node. A host without a tunnel prevents all clock correction | Such a hub counts as one share |
