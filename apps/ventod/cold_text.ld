@@ -24,8 +24,7 @@ SECTIONS
     /* Only a slow link with user traffic compresses its messages. */
     *libz.a:(.text .text.* .rodata .rodata.*)
 
-    /* The help text and the INI parser of CLI11, and the floating-point and debug formats of fmt. */
-    *(.text._ZNK3CLI9Formatter* .text._ZNK3CLI10ConfigBase*)
+    /* The floating-point and debug formats of fmt. */
     *(.text._Z*N3fmt*write_float* .text._ZN3fmt*float* .text._ZN3fmt*escaped* .text._ZN3fmt*dragon* .text._ZN3fmt*bigint*)
   }
   . = ALIGN(CONSTANT(MAXPAGESIZE));

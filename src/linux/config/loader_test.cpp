@@ -102,6 +102,27 @@ TEST_F(ConfigTest, ErrorsNameTheField) {
   EXPECT_PRED_FORMAT2(testing::IsSubstring, "--unknown", get_error("", {"--unknown"}));
 }
 
+TEST_F(ConfigTest, ErrorsNameTheFlag) {
+  const std::vector<std::pair<std::vector<const char*>, std::string>> cases{
+      {{"--ope"}, "--ope: unknown flag"},
+      {{"--lease=9"}, "--lease=9: unknown flag"},
+      {{"eth0", "-x"}, "-x: unknown flag"},
+      {{"--interfaces", "eth0"}, "--interfaces: unknown flag"},
+      {{"eth0", "--socket"}, "--socket: the value is missing"},
+      {{"--socket=", "eth0"}, "socket: a value is empty"},
+      {{"--socket", "a", "--socket=b"}, "--socket: set twice"},
+      {{"--open=maybe"}, "--open: expected true or false, got 'maybe'"},
+  };
+  for (const auto& [arguments, expected] : cases)
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, expected, get_error("", arguments));
+}
+
+TEST_F(ConfigTest, FlagsAndInterfacesComeInAnyOrder) {
+  const Config config = load_input("", {"a", "--location", "-4,3", "b", "--open=Yes", "--", "--c"});
+  EXPECT_EQ(config.interface_globs, (std::vector<std::string>{"a", "b", "--c"}));
+  EXPECT_EQ(config.location, load_input("location = '-4,3'", {"--open", "a"}).location);
+}
+
 TEST_F(ConfigTest, WarnsOfAPublicKeyFileAndOfALanOnAMeshInterface) {
   const std::string key_path = directory.write_file("mesh.key", generate_mesh_key());
   Config config = load_input("lan-interface = 'eth0'", {"--key-file", key_path.c_str(), "wlan*"});
