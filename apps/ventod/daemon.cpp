@@ -346,20 +346,7 @@ void Daemon::poll_dns_server() {
   if (!dns_server_.get_error().empty()) logger_.log_warning("dns: " + dns_server_.get_error());
 }
 
-// The next daemon ignores a conflict beside a hint without a name, and the node's own hint awaits a locator.
-void Daemon::store_name_in_hint() {
-  std::optional<RestartHint> hint = decode_message<RestartHint>(state_store_.get_state().restart_hint);
-  if (!hint) return;
-  hint->host_name = node_.get_name_service().get_host_name();
-  state_store_.set_restart_hint(read_clock(), encode_message(*hint));
-  state_store_.flush_state();
-}
-
 void Daemon::store_name_conflict() {
-  const NameService& names = node_.get_name_service();
-  if (names.is_former_name_empty() && names.get_conflicting_owner() != 0 &&
-      !std::exchange(has_stored_name_, true))
-    store_name_in_hint();
   try {
     name_conflict_table_.update_route(read_clock(), shutdown_deadline_ != kNever);
   } catch (const std::system_error& error) {

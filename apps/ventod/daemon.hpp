@@ -43,7 +43,6 @@ class Daemon {
   /// Logs the identities of the core, and the groups of each locator that the kernel is about to expire.
   void log_identities(Instant now, bool keeps_previous);
   void poll_dns_server();
-  void store_name_in_hint();
   void store_name_conflict();
   void poll_state_store(Instant now);
   void report_state_error();
@@ -86,7 +85,6 @@ class Daemon {
   std::string logged_state_error_;
   /// The log may list an identity that has ended, because the locator that replaces it is not active yet.
   bool is_identity_log_stale_ = false;
-  bool has_stored_name_ = false;
   Instant next_expiry_log_time_ = kNever;
   /// The result of get_host_deadline after the latest poll_components, and when the next call of that is due.
   Instant host_deadline_{};

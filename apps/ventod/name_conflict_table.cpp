@@ -34,8 +34,6 @@ void NameConflictTable::load_route() {
 void NameConflictTable::restore_conflict() {
   load_route();
   std::optional<StableId> owner = file_.load_owner(names_.get_host_name());
-  // Version 0.2.0 leaves the file as it is, although the conflict may have ended.
-  if (names_.is_former_name_empty()) owner.reset();
   if (route_) {
     const bool is_current =
         route_->type == RTN_UNREACHABLE && route_->metric == compute_name_metric(names_.get_host_name());

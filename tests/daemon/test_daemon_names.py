@@ -1,6 +1,5 @@
 """Names of nodes, as dig, dnsmasq, a LAN host and ventoctl see them."""
 
-import hashlib
 import re
 import shutil
 import signal
@@ -180,41 +179,6 @@ def test_backup_of_the_state_directory_restores_no_conflict(cut_off_twin):
     path.write_text(f"{name} {owner} {int(write_time) - 60}\n")
     cut_off_twin.start_daemon()
     assert wait_for_answer(cut_off_twin, "roof") == get_address(cut_off_twin)
-
-
-def test_conflict_from_before_a_downgrade_is_not_restored(cut_off_twin):
-    simulate_reboot(cut_off_twin, signal.SIGTERM)
-    assert (cut_off_twin.state_directory / "name-conflict").exists()
-    shutil.copy(Path(__file__).parent / "released_states/3ef29cd/state/state", cut_off_twin.state_directory)
-    cut_off_twin.start_daemon()
-    assert wait_for_answer(cut_off_twin, "roof") == get_address(cut_off_twin)
-
-
-def simulate_downgrade(host):
-    """Version 0.2.0 writes the hint only if fields 1 and 2 are not its locator and group."""
-    host.stop_daemon()
-    path = host.state_directory / "state"
-    content = path.read_bytes()
-    # The header, the key and its checksum precede the hint.
-    locator_end = 6 + 32 + 16 + 18
-    assert content[locator_end - 18] >> 3 == 1
-    has_group_field = content[locator_end] >> 3 == 2
-    if not has_group_field:
-        content = content[:locator_end]
-        path.write_bytes(content + hashlib.blake2b(content, digest_size=16).digest())
-
-
-def test_conflict_that_ended_during_a_downgrade_does_not_return_after_a_reboot(network):
-    twin, other_twin = hosts = network.add_chain(2)
-    start_named_hosts(hosts, ["roof", "roof"])
-    assert query_dns(twin, "roof.vento.internal AAAA") == "NXDOMAIN"
-    wait_until((twin.state_directory / "name-conflict").exists)
-    simulate_downgrade(twin)
-    assert other_twin.reload_daemon('host-name = "tower"') is None
-    other_twin.run_command("ip link set mesh-0 down")
-    twin.run_command("ip -6 route flush table 127", check=False)
-    twin.start_daemon()
-    assert wait_for_answer(twin, "roof") == get_address(twin)
 
 
 def test_power_loss_just_after_an_upgrade_keeps_a_conflict(cut_off_twin):

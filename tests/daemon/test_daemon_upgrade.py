@@ -8,14 +8,7 @@ from pathlib import Path
 import pytest
 from daemon_network import start_mesh, wait_until
 from edge_network import SERVER
-from edge_traffic import (
-    UdpFlow,
-    Uplink,
-    get_states,
-    repeat_in_background,
-    start_announcing,
-)
-from known_issues import expect_known_issue, mark_known_issue
+from edge_traffic import UdpFlow, Uplink, repeat_in_background
 
 RELEASES = sorted((Path(__file__).parent / "released_states").iterdir())
 
@@ -29,13 +22,6 @@ def test_released_state_keeps_the_node_id_and_stable_address(network, release):
     status = first.get_report("status")
     assert {key: status[key] for key in expected} == expected
     assert wait_until(lambda: second.send_ping(expected["stable_address"]))
-
-
-def upgrade_gateway(gateway):
-    """Restarts the daemon without the records of its announcements, which 0.2.0 does not write."""
-    gateway.stop_daemon()
-    gateway.run_command("ip -6 route flush table 123")
-    gateway.start_daemon()
 
 
 def add_advertised_uplink(gateway):
@@ -55,16 +41,3 @@ def test_restart_does_not_open_an_uplink_that_awaits_its_advertisement(pair):
     with repeat_in_background(flow.query_source) as sources:
         time.sleep(3)
     assert not any(sources)
-
-
-@mark_known_issue("0.2.0 does not record whether it announced a prefix")
-def test_upgrade_keeps_a_fixed_prefix_until_its_first_health_check(pair):
-    gateway, _ = pair
-    prefix = "2001:db8:9::/48"
-    Uplink(gateway, 1)
-    start_announcing(gateway, f'announce = "{prefix}"\nhealth-check = "{SERVER}"')
-    event_count = len(gateway.get_events("gateway"))
-    upgrade_gateway(gateway)
-    wait_until(lambda: set(get_states(gateway).values()) == {"announced"})
-    with expect_known_issue():
-        assert set(gateway.get_events("gateway")[event_count:]) == {f"{prefix} announced"}

@@ -782,7 +782,7 @@ def test_flush_of_the_ruleset_without_a_daemon_keeps_the_lan_closed(network, pai
     for sender, destination in paths:
         send_datagram(sender, destination, 0.2)
     assert list_sources(host) == []
-    # A daemon of 0.2.0 removes these routes too.
+    # Without the routes, the same packets arrive.
     run_script(router, *(f"ip -{version} route flush table all proto 120" for version in (4, 6)))
     for count, (sender, destination) in enumerate(paths[1:], 1):
         send_datagram(sender, destination, 0.1)

@@ -1,35 +1,12 @@
-"""Restarts and upgrades of 30 routers that share a slow segment."""
+"""A restart among 30 routers that share a slow segment."""
 
-import subprocess
 import time
-from pathlib import Path
 
-import daemon_network
-import pytest
 from daemon_network import wait_until
 from known_issues import expect_known_issue, mark_known_issue
 
-REPOSITORY = Path(__file__).parents[2]
-RELEASE_COMMIT = "2d9448030e81d167dd9d95544fbce7b7b0d9c6ec"
 HOST_COUNT = 30
 RATE_KBIT = 256
-RESTART_INTERVAL_S = 0.5
-
-
-@pytest.fixture
-def released_daemon(tmp_path):
-    """Builds ventod 0.2.0 from the history, and returns its path."""
-    archive = subprocess.run(["git", "archive", RELEASE_COMMIT], cwd=REPOSITORY, capture_output=True)
-    if archive.returncode != 0:
-        pytest.skip(f"this checkout lacks commit {RELEASE_COMMIT}")
-    subprocess.run(["tar", "-x"], input=archive.stdout, cwd=tmp_path, check=True)
-    for command in (
-        "cmake -B build -G Ninja -DBUILD_TESTING=OFF -DCMAKE_INTERPROCEDURAL_OPTIMIZATION_RELEASE=OFF",
-        # The compilers must not starve the daemons of concurrent tests.
-        "nice -n19 cmake --build build -j 8 --target ventod",
-    ):
-        subprocess.run(command.split(), cwd=tmp_path, check=True)
-    return tmp_path / "build/bin/ventod"
 
 
 def has_one_network(hosts):
@@ -59,23 +36,6 @@ def add_shared_queue(switch, hosts):
         port = f"dev mesh{index}-{host.name} ingress"
         switch.run_command(f"tc qdisc add {port}")
         switch.run_command(f"tc filter add {port} u32 match u32 0 0 action mirred egress redirect dev medium")
-
-
-@mark_known_issue("neighbors of version 0.2.0 send all routes again after a restart", is_intermittent=True)
-def test_quick_upgrade_renumbers_nobody(released_daemon, network, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(daemon_network, "VENTOD", released_daemon)
-        hosts, _ = start_segment(network)
-    locators = [host.get_kernel_locators() for host in hosts]
-    for host in hosts:
-        host.stop_daemon()
-        host.start_daemon()
-        time.sleep(RESTART_INTERVAL_S)
-    deadline = time.monotonic() + 30
-    wait_until(lambda: has_one_network(hosts) or time.monotonic() > deadline, 60)
-    outcome = has_one_network(hosts), [host.get_kernel_locators() for host in hosts]
-    with expect_known_issue():
-        assert outcome == (True, locators)
 
 
 @mark_known_issue("the retries of all pairs keep the shared queue full", is_intermittent=True)

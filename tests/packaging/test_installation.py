@@ -105,22 +105,6 @@ def test_upgrade_restarts_the_daemon_only_with_a_valid_configuration(tmp_path, s
     assert ("try-restart" in output, "hostname: unknown key" in output) == (is_restarted, not is_restarted)
 
 
-@pytest.mark.parametrize("package", ["debian", "openwrt"])
-def test_replaced_package_leaves_no_name_conflict(tmp_path, package):
-    if package == "debian":
-        script, directory = (REPOSITORY / "packaging/debian/prerm").read_text(), tmp_path / "var/lib/vento"
-    else:
-        makefile = (REPOSITORY / "packaging/openwrt/vento/Makefile").read_text()
-        script = makefile.split("define Package/vento/prerm\n")[1].split("endef")[0].replace("$$", "$")
-        directory = tmp_path / "etc/vento/state"
-    directory.mkdir(parents=True)
-    for name in ("state", "name-conflict"):
-        (directory / name).touch()
-    roots = [f"DPKG_ROOT={tmp_path}", f"IPKG_INSTROOT={tmp_path}"]
-    run_command("env", *roots, "/bin/sh", "-c", script, "prerm", "upgrade")
-    assert [path.name for path in directory.iterdir()] == ["state"]
-
-
 def test_service_unit_shares_the_host_name_and_reports_a_refused_reload(package_root):
     lines = (package_root / "usr/lib/systemd/system/ventod.service").read_text().splitlines()
     assert not [line for line in lines if line.startswith("ProtectHostname")]

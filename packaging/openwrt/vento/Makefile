@@ -46,7 +46,6 @@ endef
 
 define Package/vento/prerm
 #!/bin/sh
-rm -f "$${IPKG_INSTROOT}/etc/vento/state/name-conflict"
 [ -n "$${IPKG_INSTROOT}" ] || [ "$${PKG_UPGRADE}" = 1 ] || /usr/libexec/vento/configure-system remove
 endef
 

@@ -74,7 +74,6 @@ void Replica::handle_message(Incarnation sender, const ReplicaMessage& message) 
       send_message(sender, {Kind::kAppendReply});
       break;
     case Kind::kAppendReply:
-      if (is_paired_ && message.stamp == stamp_ && !message.is_paired) unpairable_node_ = sender;
       if (message.stamp > stamp_ && contains(voters_, sender)) newer_voters_.insert(sender);
       if (const auto follower = followers_.find(sender);
           follower != followers_.end() && message.stamp.first == term_) {

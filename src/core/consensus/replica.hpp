@@ -110,8 +110,6 @@ class Replica {
   [[nodiscard]] bool is_paired() const { return is_paired_; }
   /// Returns whether this node leads a pair, and so needs no other voter once the takeover lease has expired.
   [[nodiscard]] bool is_pair_leader() const { return lessee_ != 0; }
-  /// Returns the voter that has ignored a pairing, as versions up to 0.2.0 do, or 0.
-  [[nodiscard]] Incarnation get_unpairable_node() const { return unpairable_node_; }
   [[nodiscard]] Role get_role() const { return role_; }
   [[nodiscard]] std::uint64_t get_term() const { return term_; }
   [[nodiscard]] const Bytes& get_value() const { return value_; }
@@ -152,7 +150,6 @@ class Replica {
   Stamp stamp_;
   std::vector<Incarnation> voters_;
   bool is_paired_ = false;
-  Incarnation unpairable_node_ = 0;
   /// The other voter, once this leader has granted it a takeover lease in this term. Otherwise 0.
   Incarnation lessee_ = 0;
   /// The end of all takeover leases that this node has granted.

@@ -203,23 +203,6 @@ TEST_F(ThreeVoters, HandOverElectsTheSuccessorWhichThenSendsNothing) {
   EXPECT_TRUE(get_replica(2).take_messages().empty());
 }
 
-TEST(Replica, DetectsAVoterThatIgnoresThePairing) {
-  constexpr Incarnation kPartner = 41;
-  for (const bool is_echoed : {false, true}) {
-    Context context{Instant(1h), kDefaultGroupSizes, 300s, {1}};
-    Replica replica(context);
-    replica.found_committee({1});
-    replica.toggle_voter(kPartner);
-    replica.handle_message(kPartner, {ReplicaMessage::Kind::kAppendReply, 1, {1, 2}});
-    replica.set_paired(true);
-    replica.handle_message(
-        kPartner,
-        {.kind = ReplicaMessage::Kind::kAppendReply, .term = 1, .stamp = {1, 3}, .is_paired = is_echoed});
-    EXPECT_TRUE(replica.is_committed());
-    EXPECT_EQ(replica.get_unpairable_node(), is_echoed ? 0 : kPartner);
-  }
-}
-
 class PairTest : public testing::Test {
  public:
   PairTest() {

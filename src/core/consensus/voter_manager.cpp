@@ -67,7 +67,6 @@ void VoterManager::update_selection(const Membership& group) {
     }
   }
   needs_selection_ |= selected_paths_.empty() && is_deputy_available(group);
-  needs_selection_ |= selected_paths_.size() == 2 && is_selected(replica_.get_unpairable_node());
   const bool is_rebalance = rebalance_timer_.take_rebalance(context_, group.view.node_count);
   if (!is_rebalance && !(needs_selection_ && context_.has_reached(next_selection_))) return;
   needs_selection_ = false;
@@ -148,10 +147,7 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
   const std::size_t max_count = std::min<std::uint64_t>(kMaxVoters, 3 + node_count / 6);
   std::vector<std::size_t> selected = select_voters(tree, candidates, max_count);
   // The table of a stable group of two must outlive the crash of either daemon.
-  const bool can_pair =
-      std::ranges::count(tree.get_vertices(), replica_.get_unpairable_node(), &PathTree::Vertex::node) == 0;
-  if (can_pair && candidates.size() == 2 && group.view.node_count == 2 &&
-      (!keeps_incumbents || replica_.is_paired()))
+  if (candidates.size() == 2 && group.view.node_count == 2 && (!keeps_incumbents || replica_.is_paired()))
     selected.push_back(candidates[candidates.front().vertex == selected.front() ? 1 : 0].vertex);
 
   if (!selected.empty() && keeps_role) {

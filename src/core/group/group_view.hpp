@@ -35,7 +35,7 @@ struct Binding {
   BindingState state = BindingState::kActive;
   /// A root binding above which a parent group was founded. It is never renewed.
   bool is_sealed = false;
-  /// Only for the logs of the members that the binding renumbers. Version 0.1.0 does not send it.
+  /// Only for the logs of the members that the binding renumbers.
   MoveReason reason = MoveReason::kJoin;
   /// End of the lease on the local clock; on the wire, on the receiver's clock. Not replicated or compared.
   Instant deadline{};

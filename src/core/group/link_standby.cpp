@@ -18,8 +18,7 @@ bool serves_nodes(const Membership& group, std::size_t excluded_peer_count) {
 }  // namespace
 
 void LinkStandby::update_neighbor(NeighborId neighbor) {
-  const NeighborInfo& info = links_.get_neighbor(neighbor);
-  if (info.is_marginal && info.accepts_standby) states_.try_emplace(neighbor);
+  if (links_.get_neighbor(neighbor).is_marginal) states_.try_emplace(neighbor);
 }
 
 bool LinkStandby::handle_report(NeighborId neighbor, const StandbyReport& report) {

@@ -37,7 +37,7 @@ class PrefixOwnership {
   Instant export_end_ = Instant::min();
   /// Grows while the quorum keeps getting lost, since each start and end of the exports is flooded.
   Backoff overlap_{kExportOverlap, kMaxExportOverlap, 4};
-  /// From the latest coordinator. Empty if none was reachable yet, or if it runs version 0.1.0.
+  /// From the latest coordinator. Empty if none was reachable yet.
   Bytes committee_;
 };
 

@@ -113,8 +113,6 @@ struct NeighborInfo {
   bool is_marginal = false;
   /// Too few packets have arrived to rule that out. Reported in the same way.
   bool is_unproven = false;
-  /// The neighbor can put the link on standby, which version 0.1.0 cannot.
-  bool accepts_standby = false;
   /// Set for handle_neighbor_down: another daemon has replaced the neighbor's while the link worked.
   /// handle_neighbor_up follows at once, with the same NeighborId.
   bool is_restarting = false;

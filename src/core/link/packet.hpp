@@ -52,11 +52,11 @@ struct HandshakeFields {
   std::uint32_t timestamp = 0;
   /// The timestamp that came with `echoed_token`, plus the time since it arrived.
   std::uint32_t echoed_timestamp = 0;
-  /// Counts an interface's hellos. Version 0.2.0 sends and reads it modulo 256.
+  /// Counts an interface's hellos.
   std::uint32_t hello_index = 0;
   /// The sender of this hello has no evidence yet that its multicast is delivered.
   bool requests_hello_report = false;
-  /// In a challenge or accept: see NeighborInfo::accepts_standby.
+  /// In a challenge or accept: version 0.3.0 puts a link on standby only if this is set.
   bool accepts_standby = false;
   /// Both are only in a beacon: the time until the next one, and the sender's whole clock.
   Duration beacon_interval{};

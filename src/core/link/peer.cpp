@@ -230,8 +230,7 @@ void Peer::open_session(Instant now, Instant arrived_at, const HandshakeFields& 
                           .interface_index = key_.first,
                           .address = key_.second,
                           .round_trip_time = round_trip,
-                          .mac_address = handshake.mac_address,
-                          .accepts_standby = handshake.accepts_standby};
+                          .mac_address = handshake.mac_address};
   session_ = std::make_unique<Session>(now, neighbor, tokens, info, interface_->get_policy(), context_);
   session_->channel.get_liveness().set_max_stall_time(context_.max_stall_time);
   update_retry_pace(now);

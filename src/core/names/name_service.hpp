@@ -20,10 +20,7 @@ class NameService {
   NameResolution resolve_owner(Instant now, StableId owner, const Ipv6Address& client = {});
 
   /// Sets the name that the previous daemon had. Precedes set_host_name.
-  void set_former_name(std::string host_name) {
-    is_former_name_empty_ = host_name.empty();
-    former_name_ = std::move(host_name);
-  }
+  void set_former_name(std::string host_name) { former_name_ = std::move(host_name); }
   /// Sets the result of get_conflicting_owner in the previous daemon. Follows set_host_name.
   void restore_conflict(StableId owner) { publisher_.observe_name(owner, get_host_name()); }
 
@@ -38,8 +35,6 @@ class NameService {
   [[nodiscard]] const std::string& get_host_name() const { return publisher_.get_host_name(); }
   /// See NameRecord::conflicting_owner.
   [[nodiscard]] StableId get_conflicting_owner() const { return publisher_.get_conflicting_owner(); }
-  /// Returns whether the previous daemon stored a restart hint without a name, as version 0.2.0 does.
-  [[nodiscard]] bool is_former_name_empty() const { return is_former_name_empty_; }
   /// Returns an empty string if `neighbor` has sent none.
   [[nodiscard]] std::string get_neighbor_name(NeighborId neighbor) const;
   [[nodiscard]] std::vector<std::string> describe_overloads() const {
@@ -58,7 +53,6 @@ class NameService {
   std::map<NeighborId, std::string> neighbor_names_;
   std::set<NeighborId> uninformed_neighbors_;
   std::string former_name_;
-  bool is_former_name_empty_ = false;
 };
 
 }  // namespace vento

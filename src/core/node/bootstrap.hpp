@@ -19,8 +19,7 @@ struct RestartHint {
   std::string host_name;
   /// See list_stored_identities.
   std::vector<GroupId> identity_groups;
-  /// Replaces `group`, which is then 0, during a name conflict. Version 0.2.0 thus sees an outdated hint and
-  /// writes one without `host_name`, which tells a later daemon that the stored conflict may have ended.
+  /// Version 0.3.0 stores this instead of `group` during a name conflict.
   GroupId group_in_conflict = 0;
 
   [[nodiscard]] GroupId get_group() const { return group != 0 ? group : group_in_conflict; }

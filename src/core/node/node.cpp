@@ -158,10 +158,8 @@ class Node::Components final : public LinkListener {
   }
 
   [[nodiscard]] RestartHint make_restart_hint(const Locator& locator) const {
-    RestartHint hint{locator.address, locator.group_ids.front(), names ? names->get_host_name() : "",
-                     list_stored_identities(groups, context.now, stored_hint)};
-    if (names && names->get_conflicting_owner() != 0) std::swap(hint.group, hint.group_in_conflict);
-    return hint;
+    return {locator.address, locator.group_ids.front(), names ? names->get_host_name() : "",
+            list_stored_identities(groups, context.now, stored_hint)};
   }
 
   void collect_state(Output& output) {

@@ -150,9 +150,7 @@ void SlotAllocator::grant_slot(const Joiner& joiner) {
 }
 
 void SlotAllocator::renew_lease(Slot& slot, const SlotRequest& request, const Path& path, Result result) {
-  // The renewals of versions up to 0.2.0 have no `lease_duration`.
-  const std::uint32_t lease_seconds =
-      request.lease_duration > Duration{} ? to_lease_seconds(request.lease_duration) : slot.lease_seconds;
+  const std::uint32_t lease_seconds = to_lease_seconds(request.lease_duration);
   const Duration lease = std::chrono::seconds(lease_seconds);
   const Instant reuse_time = context_.now + get_reuse_delay(lease);
   Lease& entry = leases_[slot.grant];

@@ -115,8 +115,6 @@ TEST_F(SlotAllocatorTest, RenewalRaisesTheLease) {
   SlotRequest request = make_request(kRenewNow, 1);
   request.lease_duration = 3 * kLease;
   EXPECT_EQ(send_request(request).lease_duration, 3 * kLease);
-  request.lease_duration = {};
-  EXPECT_EQ(send_request(request).lease_duration, 3 * kLease);
   replace_coordinator();
   advance_time(get_reuse_delay(3 * kLease) - 1s);
   EXPECT_TRUE(has_slot(1));

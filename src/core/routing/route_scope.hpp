@@ -35,7 +35,7 @@ enum class DestinationKind : std::uint8_t {
   kGateway,  ///< See group/gateway_routes.hpp. Global scope only.
   kVoter,    ///< `id` is an incarnation and `value` a VoterState.
   kAnchor,   ///< The coordinator, over paths that avoid connectivity identities where possible.
-  kUnused,   ///< Only version 0.1.0 originates it.
+  kUnused,   ///< Reserved.
   kExport,   ///< A prefix inside a split group. See group/export_route.hpp.
 };
 
@@ -108,7 +108,7 @@ struct ScopeUpdate {
   std::vector<std::uint32_t> ended_originations;
   /// Asks the receiver to send all its routes again, because the sender had no capacity for some.
   bool requests_refresh = false;
-  /// The kExport routes. Version 0.1.0 would advertise those in `routes` without installing them.
+  /// The kExport routes.
   std::vector<Route> exports;
   /// The IDs of exports that the receiver has withdrawn. Version 0.3.0 forwards by them until it gets these.
   std::vector<std::uint64_t> drained_exports;
