@@ -67,7 +67,7 @@ ModelInterface::ArrivalTimes ModelNetwork::draw_arrivals(Port& port, std::option
                                                          bool is_multicast) const {
   if (!sent_at) return {};
   auto arrivals = port.interface.draw_arrivals(*sent_at, is_multicast);
-  for (Duration& arrival : arrivals) arrival = get_stall_end(port.link, arrival);
+  for (Duration& arrival : arrivals) arrival = get_region_stall_end(port, get_stall_end(port.link, arrival));
   return arrivals;
 }
 
@@ -77,6 +77,11 @@ Duration ModelNetwork::get_stall_end(LinkIndex link, Duration time) const {
   const Duration end = stall_index * kStallInterval + stall_time_;
   if (stall_index == 0 || time >= end) return time;
   return derive_random(seed_, RandomStream::kLinkStall, link, stall_index).draw_below(3) == 0 ? end : time;
+}
+
+Duration ModelNetwork::get_region_stall_end(const Port& port, Duration time) const {
+  const NodeIndex sender = scenario_.links[port.link].get_peer(port.peer);
+  return region_stalls_.get_stall_end(port.peer, region_stalls_.get_stall_end(sender, time));
 }
 
 template <typename Action>
@@ -173,7 +178,7 @@ void ModelNetwork::send_datagram(NodeIndex sender, InterfaceIndex index, RoutedD
   const Duration now = executor_.get_scheduler(sender).get_time();
   const auto arrivals = port.interface.transmit_frame(now, byte_count, false);
   if (arrivals.empty()) return;
-  executor_.schedule_arrival(sender, port.peer, arrivals.front(),
+  executor_.schedule_arrival(sender, port.peer, get_region_stall_end(port, arrivals.front()),
                              [this, &port, datagram = std::move(datagram)] {
                                if (port.interface.is_delivering())
                                  endpoints_[port.peer].listener->handle_datagram(datagram);

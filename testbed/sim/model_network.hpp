@@ -9,6 +9,7 @@
 #include "link/link_types.hpp"
 #include "sim/executor.hpp"
 #include "sim/model_interface.hpp"
+#include "sim/region_stalls.hpp"
 
 namespace vento::sim {
 
@@ -65,6 +66,8 @@ class ModelNetwork {
   void set_listener(NodeIndex node, NetworkListener& listener) { endpoints_[node].listener = &listener; }
   /// See Settings::link_stall_time.
   void set_stall_time(Duration stall_time) { stall_time_ = stall_time; }
+  void set_region_stalls(RegionStalls stalls) { region_stalls_ = std::move(stalls); }
+  [[nodiscard]] const RegionStalls& get_region_stalls() const { return region_stalls_; }
   void send_packet(NodeIndex sender, Packet packet);
   /// Sends an ICMPv6 echo request to the kernel of `peer`.
   void send_echo_request(NodeIndex sender, const PeerAddress& peer);
@@ -97,6 +100,8 @@ class ModelNetwork {
                                              bool is_multicast) const;
   /// Returns the end of the stall of `link` that includes `time`, or else `time`.
   [[nodiscard]] Duration get_stall_end(LinkIndex link, Duration time) const;
+  /// Delays `time` to the end of a stall of either node of `port`.
+  [[nodiscard]] Duration get_region_stall_end(const Port& port, Duration time) const;
   template <typename Action>
   void send_echo_frame(NodeIndex sender, InterfaceIndex index, Action handle_arrival);
   void send_segment_multicast(NodeIndex sender, Port& first_port, const Packet& packet);
@@ -112,6 +117,7 @@ class ModelNetwork {
   std::uint64_t seed_;
   Executor& executor_;
   Duration stall_time_{};
+  RegionStalls region_stalls_;
   /// By ID.
   std::map<std::uint32_t, ModelMedium> shared_segments_;
   std::vector<Endpoint> endpoints_;

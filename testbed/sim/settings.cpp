@@ -3,11 +3,25 @@
 #include <bit>
 
 #include "scenario/json_field.hpp"
+#include "scenario/scenario_index.hpp"
 
 namespace vento::sim {
 namespace {
 
-Settings parse_settings(std::string_view text) {
+constexpr std::size_t kMaxStalledRegionCount = 1000;
+
+StalledRegion parse_stalled_region(const JsonField& field, const Scenario& scenario) {
+  const StalledRegion region{.center = ScenarioIndex(scenario).parse_node(field["node"]),
+                             .node_count = static_cast<std::size_t>(field["node_count"].get_integer(1)),
+                             .start = field["start_s"].get_duration(0s),
+                             .end = field["end_s"].get_duration(scenario.duration),
+                             .max_stall_time = field["max_stall_s"].get_duration(),
+                             .stalled_percent = field["stalled_percent"].get_integer(1, 100, 50)};
+  if (region.max_stall_time < 10ms) field["max_stall_s"].throw_error("must be at least 0.01");
+  return region;
+}
+
+Settings parse_settings(std::string_view text, const Scenario& scenario) {
   const nlohmann::json document = parse_json(text);
   const JsonField field = JsonField(document)["simulator"];
   Settings settings;
@@ -21,6 +35,8 @@ Settings parse_settings(std::string_view text) {
   settings.false_suspicion_interval =
       field["false_suspicion_interval_s"].get_duration(settings.false_suspicion_interval);
   settings.link_stall_time = field["link_stall_s"].get_duration(settings.link_stall_time);
+  for (const JsonField& region : field["stalled_regions"].get_elements(kMaxStalledRegionCount))
+    settings.stalled_regions.push_back(parse_stalled_region(region, scenario));
   settings.has_unlimited_cold_start = field["unlimited_cold_start"].get_bool(false);
   if (const JsonField time = field["max_merge_time_s"]; time.is_present())
     settings.max_merge_time = time.get_duration({});
@@ -36,7 +52,11 @@ Settings parse_settings(std::string_view text) {
 
 }  // namespace
 
-RunInput parse_run_input(std::string_view text) { return {parse_scenario(text), parse_settings(text)}; }
+RunInput parse_run_input(std::string_view text) {
+  RunInput input{parse_scenario(text)};
+  input.settings = parse_settings(text, input.scenario);
+  return input;
+}
 
 RunInput load_run_input(const std::filesystem::path& path) {
   RunInput input;
@@ -55,6 +75,14 @@ std::string format_run_input(const RunInput& input) {
       {"max_removal_delay_s", to_seconds(input.settings.max_removal_delay)},
       {"link_stall_s", to_seconds(input.settings.link_stall_time)},
       {"false_suspicion_interval_s", to_seconds(input.settings.false_suspicion_interval)}};
+  for (const StalledRegion& region : input.settings.stalled_regions) {
+    document["simulator"]["stalled_regions"].push_back({{"node", input.scenario.nodes[region.center].id},
+                                                        {"node_count", region.node_count},
+                                                        {"start_s", to_seconds(region.start)},
+                                                        {"end_s", to_seconds(region.end)},
+                                                        {"max_stall_s", to_seconds(region.max_stall_time)},
+                                                        {"stalled_percent", region.stalled_percent}});
+  }
   if (input.settings.has_unlimited_cold_start) document["simulator"]["unlimited_cold_start"] = true;
   if (const auto time = input.settings.max_merge_time)
     document["simulator"]["max_merge_time_s"] = to_seconds(*time);

@@ -11,6 +11,17 @@ inline constexpr std::int64_t kMinLeaseSeconds = 5;
 inline constexpr std::int64_t kMaxLeaseSeconds = 86400;
 inline constexpr std::int64_t kMaxGroupSize = 256;
 
+/// The `node_count` nodes nearest to `center`, which stall together from `start` to `end` after time 0.
+struct StalledRegion {
+  NodeIndex center = 0;
+  std::size_t node_count = 0;
+  Duration start{};
+  Duration end{};
+  /// Each stall lasts from a quarter of this time to all of it.
+  Duration max_stall_time{};
+  std::int64_t stalled_percent = 0;
+};
+
 struct Settings {
   std::uint64_t seed = 1;
   GroupSizes group_sizes = kDefaultGroupSizes;
@@ -26,6 +37,8 @@ struct Settings {
   Duration false_suspicion_interval{};
   /// Every 10 s, a third of the links deliver no control packet or echo for this long, and then all at once.
   Duration link_stall_time{};
+  /// A stalled node gets no frame, delivers none, and sends its flows' packets together when the stall ends.
+  std::vector<StalledRegion> stalled_regions;
   /// The merge probes start with the last event up to this time. A replay excludes the aimed faults, which
   /// the original run did not know of in advance.
   std::optional<Duration> max_merge_time;
@@ -54,7 +67,16 @@ RunInput parse_run_input(std::string_view text);
 RunInput load_run_input(const std::filesystem::path& path);
 std::string format_run_input(const RunInput& input);
 
-enum class RandomStream : std::uint8_t { kHost, kStartTime, kLink, kTraffic, kFaults, kLinkStall, kSegment };
+enum class RandomStream : std::uint8_t {
+  kHost,
+  kStartTime,
+  kLink,
+  kTraffic,
+  kFaults,
+  kLinkStall,
+  kSegment,
+  kRegionStall
+};
 
 /// Returns an independent generator. Hosts and links pass scenario node IDs, so that removing one node from
 /// a scenario leaves the random choices of all others unchanged.

@@ -93,6 +93,7 @@ void Simulation::run_cold_start() {
 void Simulation::run_events() {
   time_zero_ = mesh_.get_time();
   mesh_.get_recorder().record_entry(TimeZeroEntry{});
+  mesh_.get_network().set_region_stalls({input_, *time_zero_});
   for (NodeIndex node = 0; input_.settings.has_unlimited_cold_start && node < mesh_.get_hosts().size();
        ++node)
     mesh_.get_host(node).limit_cpu(input_.scenario.nodes[node].cpu_mips);

@@ -30,6 +30,18 @@ Traffic::Traffic(Mesh& mesh, std::uint64_t seed)
   });
 }
 
+void Traffic::schedule_flow(Duration start, Duration interval, std::uint32_t flow_index, SendFunction send) {
+  mesh_.get_scheduler().schedule_periodic_action(start, interval, [this, flow_index, send] {
+    const NodeIndex source = mesh_.get_scenario().flows[flow_index].source;
+    const Duration time = mesh_.get_network().get_region_stalls().get_stall_end(source, mesh_.get_time());
+    if (time == mesh_.get_time()) {
+      (this->*send)(flow_index);
+    } else {
+      mesh_.get_scheduler().schedule_action(time, [this, flow_index, send] { (this->*send)(flow_index); });
+    }
+  });
+}
+
 void Traffic::start_sending() {
   Scheduler& scheduler = mesh_.get_scheduler();
   const std::vector<ScenarioFlow>& flows = mesh_.get_scenario().flows;
@@ -39,12 +51,12 @@ void Traffic::start_sending() {
     Duration start = mesh_.get_time() + flows[index].start + Duration(random_.draw_below(interval.count()));
     if (is_under_load_) start += kSendTimeUnit - start % kSendTimeUnit;
     if (flows[index].is_internet) {
-      scheduler.schedule_periodic_action(start, interval, [this, index] { send_internet_packet(index); });
+      schedule_flow(start, interval, index, &Traffic::send_internet_packet);
       continue;
     }
-    scheduler.schedule_periodic_action(start, interval, [this, index] { send_flow_packet(index); });
-    scheduler.schedule_periodic_action(start, std::max(interval, get_packet_interval(kMaxStableRatePps)),
-                                       [this, index] { send_stable_packet(index); });
+    schedule_flow(start, interval, index, &Traffic::send_flow_packet);
+    schedule_flow(start, std::max(interval, get_packet_interval(kMaxStableRatePps)), index,
+                  &Traffic::send_stable_packet);
   }
   scheduler.schedule_periodic_action(mesh_.get_time() + kProbeInterval, kProbeInterval, [this] {
     probe_movers();

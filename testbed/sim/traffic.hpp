@@ -35,6 +35,10 @@ class Traffic {
     bool has_route = true;
   };
 
+  using SendFunction = void (Traffic::*)(std::uint32_t flow_index);
+
+  /// Calls `send` at each `interval`, or at the end of a stall of the flow's source.
+  void schedule_flow(Duration start, Duration interval, std::uint32_t flow_index, SendFunction send);
   /// Configured link loss does not apply. A packet of kDefaultRoute is delivered at the first gateway.
   PathEnd follow_routes(NodeIndex source, const Ipv6Address& destination, PacketKind kind);
   /// Returns true if the packet arrives at `target`.
