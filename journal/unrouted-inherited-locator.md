@@ -1,4 +1,4 @@
-# A restarted node prefers an unrouted locator while Notify waits (open)
+# A restarted node prefers an unrouted locator while Notify waits
 
 **Found by** the **simulated** `move-timeouts` seed 30300171.
 
@@ -10,4 +10,18 @@
 The only member of a group meets the same condition, although the parent routes its inherited locator. It would prefer a locator that the nodes behind a paused daemon cannot reach.
 The inherited routes do not tell the cases apart, because aggregation omits the members behind a single next hop.
 
-**Test.** The replay in `test_open_replay_lacks_its_symptom` is expected to fail. Scenarios on chains of 9 and 20 nodes, with joint restarts and alternating pauses, did not reproduce it.
+**Fix.** The parent's routes do tell them apart. It routes an inherited locator as its whole child, which works only while no other node originates that child.
+Otherwise the locator now goes together with its stale routes, whether or not the node has a grant. After the switch it drains as before.
+
+`move-restarts` 82000078 had the same cause, although it looked like a wrong retirement. The four last members of a group were killed for 24 s, and kept their unrouted locators for 7 s.
+The checker saw the hub remove its own first, over 10 s after the fault. It now reports that disconnection as inconclusive, since the fault ended the group.
+
+| Failures under the timings of seeds 1 to 24, simulated | Before | After |
+|---|--:|--:|
+| 82000078 | 14 | 0 |
+| 50200993 | 18 | 0 |
+| 30300171 | 8 | 2 |
+
+The two remaining failures, in which the source of a flow has no route at all, are not traced.
+
+**Not built.** An export of each such locator would keep it reachable until its replacement, and avoid the remaining outage of up to 4 s.

@@ -24,7 +24,7 @@ OPEN_SEEDS = [
     (5300402, "was not repaired within 60 s", "two daemons on one path never run at the same time"),
     (30106553, "at none of its locators", "an export is missing briefly after its origin changes"),
     (30108532, "only a detour connects", "a restarted node takes inherited exports for a membership"),
-    (30300171, "for over 12 s", "a node keeps an unrouted inherited locator while Notify waits"),
+    (30300171, "for over 12 s", "a flow's source has no route while daemons pause in turn"),
     (40100180, "during migrations in one window", "starting nodes put their only link on standby"),
     (40100317, "a smaller part kept the prefix", "a loss expires before the next one is detected"),
     (41700396, "only a detour connects", "the checker believes a member that takes itself for a detour"),
@@ -47,7 +47,6 @@ OPEN_SEEDS = [
     ),
     (50200600, "for over 12 s", "two networks merge in which nodes have the same key"),
     (50200969, "only a detour connects", "the record has a start before the previous daemon's exit"),
-    (50200993, "for over 12 s", "a node keeps an unrouted inherited locator while Notify waits"),
     (50200994, "for over 12 s", "a hub's many small networks admit each other slowly"),
     (55000006, "has no route", "a starting node puts the only link to another network on standby"),
     (60300662, "during migrations in one window", "not traced"),
@@ -56,9 +55,8 @@ OPEN_SEEDS = [
     (60304905, "during migrations in one window", "not traced"),
     (60306913, "during migrations in one window", "not traced"),
     (77100026, "for over 12 s", "two networks merge in which nodes have the same key"),
-    (82000078, "disconnected without a fault", "not traced"),
-    (82000183, "at none of its locators", "not traced"),
-    (82000401, "for over 12 s", "not traced"),
+    (82000183, "at none of its locators", "a starting network is admitted after the drain of its joiner"),
+    (82000401, "for over 12 s", "a resumed hub repeats the refused joins of its planned groups"),
     (93000828, "has a redundant identity", "a merge into a nearly full address space takes two minutes"),
 ]
 # These were in regression-seeds.txt. Each has at most one violation, and returns once its cause is gone.

@@ -13,6 +13,21 @@ Prefix to_prefix(const Locator& locator) {
   return Prefix::from_ipv6({locator.address, 128}).value_or(Prefix{});
 }
 
+/// Returns whether packets for the inherited `locator` arrive. Above level 1, its route is that of a whole
+/// child, which must then have no other origin.
+bool is_routed(const GroupSet& groups, const Prefix& locator) {
+  const Membership* lowest = nullptr;
+  for (const auto& [id, group] : groups.get_memberships()) {
+    if (group.contains_locator(locator) && (lowest == nullptr || group.level < lowest->level))
+      lowest = &group;
+  }
+  return lowest != nullptr &&
+         (lowest->level == 1 ||
+          (!groups.get_own_state().bindings.empty() &&
+           lowest->routes.get_candidates({DestinationKind::kChild, locator.get_position(lowest->level - 1)})
+               .empty()));
+}
+
 }  // namespace
 
 std::vector<GroupId> list_stored_identities(const GroupSet& groups, Instant now,
@@ -53,11 +68,8 @@ void Bootstrap::poll() {
   const bool has_binding = groups_.get_own_state().find_binding(BindingState::kActive) != nullptr;
   const bool is_replaced = poll_replacement();
   std::erase_if(inherited_locators_, [&](const Locator& locator) {
-    const bool is_routed = std::ranges::any_of(groups_.get_memberships(), [&](const auto& group) {
-      return group.second.has_locator_prefix(to_prefix(locator));
-    });
     return is_replaced || context_.has_reached(locator.deadline) ||
-           (!is_routed && groups_.get_own_state().bindings.empty() && contact_time_ != kNever &&
+           (!has_binding && !is_routed(groups_, to_prefix(locator)) && contact_time_ != kNever &&
             context_.has_reached(contact_time_ + kStaleRouteLifetime));
   });
   std::vector<Prefix> prefixes(inherited_locators_.size());

@@ -58,6 +58,31 @@ TEST_F(BootstrapTest, SlowNotificationOfTheOldNetworkFoundsNoFurtherNetwork) {
   EXPECT_NE(groups.get_own_state().find_binding(BindingState::kActive), nullptr);
 }
 
+TEST_F(BootstrapTest, InheritedLocatorWithoutAGroupEndsOnceAnotherNodeOriginatesItsChild) {
+  constexpr GroupId kParent = 20;
+  constexpr NetworkId kNetwork = kOldNetwork + 1;
+  Membership& parent = add_working_group(kParent, 2, {.network_id = kNetwork, .grant = 2});
+  groups.set_summary(neighbor, {.memberships = {{kOldGroup, 1}, {kParent, 2}}});
+  const Locator orphan{.address = Prefix{kNetwork}.to_ipv6().address, .deadline = locator.deadline};
+  Bootstrap restarted{services, links, committees, mover, std::nullopt, {orphan}, {}};
+  // The move to the new slot waits for Notify.
+  groups.get_own_state().add_binding(
+      {.parent = kOldGroup, .grant = 3, .state = BindingState::kAnnounced, .deadline = locator.deadline});
+  const auto poll_after = [&](Duration delay) {
+    context.now += delay;
+    context.request_pass();
+    context.begin_pass();
+    groups.poll();
+    restarted.poll();
+    return restarted.get_inherited_locators();
+  };
+  ASSERT_EQ(poll_after(0s), std::vector{orphan});
+  EXPECT_EQ(poll_after(kStaleRouteLifetime), std::vector{orphan});
+  parent.routes.apply_update(neighbor,
+                             {.routes = {{{DestinationKind::kChild, 0}, 2 * kFailedGroupCost, 77}}});
+  EXPECT_TRUE(poll_after(10ms).empty());
+}
+
 TEST_F(BootstrapTest, ReclaimOfOneInheritedLocatorLetsThatOfAnotherGroupDrain) {
   add_working_group(kOldGroup + 1, 1, {.network_id = kOldNetwork + 1, .grant = 2});
   const Locator other{.address = Prefix{kOldNetwork + 1}.to_ipv6().address, .deadline = locator.deadline};
