@@ -16,8 +16,6 @@ namespace {
 constexpr Instructions kSignatureCost = 600'000;
 constexpr Instructions kVerificationCost = 1'370'000;
 constexpr Instructions kKeyAgreementCost = 1'240'000;
-/// An estimate: its check of the point is one scalar multiplication too.
-constexpr Instructions kKeyConversionCost = kKeyAgreementCost;
 /// For each BLAKE2b block. A key takes one.
 constexpr Instructions kHashBlockCost = 7'700;
 /// Estimates, for a message of a few hundred bytes and a full dictionary.
@@ -31,10 +29,6 @@ decltype(crypto_sign_detached) sign_message __asm__("__real_crypto_sign_detached
 decltype(crypto_sign_verify_detached) verify_signature __asm__("__real_crypto_sign_verify_detached");
 [[gnu::used]] decltype(crypto_sign_verify_detached) verify_signature_once __asm__(
     "__wrap_crypto_sign_verify_detached");
-decltype(crypto_sign_ed25519_pk_to_curve25519) convert_key __asm__(
-    "__real_crypto_sign_ed25519_pk_to_curve25519");
-[[gnu::used]] decltype(crypto_sign_ed25519_pk_to_curve25519) count_key_conversion __asm__(
-    "__wrap_crypto_sign_ed25519_pk_to_curve25519");
 decltype(crypto_box_beforenm) agree_on_key __asm__("__real_crypto_box_beforenm");
 [[gnu::used]] decltype(crypto_box_beforenm) count_key_agreement __asm__("__wrap_crypto_box_beforenm");
 decltype(crypto_generichash) compute_hash __asm__("__real_crypto_generichash");
@@ -70,11 +64,6 @@ int verify_signature_once(const unsigned char* signature, const unsigned char* m
   const int result = verify_signature(signature, message, message_size, public_key);
   if (result == 0) entry = digest[1];
   return result;
-}
-
-int count_key_conversion(unsigned char* exchange_key, const unsigned char* public_key) {
-  add_library_work(kKeyConversionCost);
-  return convert_key(exchange_key, public_key);
 }
 
 int count_key_agreement(unsigned char* shared_key, const unsigned char* public_key,

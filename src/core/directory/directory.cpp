@@ -133,8 +133,7 @@ void Directory::handle_answer(const DirectMessage& message) {
     const Incarnation predecessor = resolver_.find_incarnation(answer.get_owner());
     resolver_.handle_answer(
         answer, echoed_timestamp, message.is_tentative,
-        message.is_tentative && predecessor != answer.incarnation && is_group_member(predecessor),
-        message.interval_factor);
+        message.is_tentative && predecessor != answer.incarnation && is_group_member(predecessor));
     move_notifier_.handle_answer(answer.get_owner(), echoed_timestamp);
     // The owner knows this node only by its previous key.
     if (echoed_timestamp > 0s && echoed_timestamp <= key_change_uptime_)

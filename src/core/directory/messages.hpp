@@ -27,7 +27,7 @@ struct Query {
   bool has_pairwise_key = false;
   bool has_ticket = false;
   std::optional<Ticket> ticket;
-  /// The requester asks for this DirectMessage::interval_factor.
+  /// The requester asks for this TaggedRecord::interval_factor. It counts only with `tag`.
   std::uint8_t interval_factor = 0;
   /// In a confirmation: PairwiseKeys::tag_query, with which it serves both ends.
   std::optional<Tag> tag;
@@ -185,9 +185,6 @@ struct DirectMessage {
   /// With `tagged_answer`: a ticket for the receiver to keep, and one that the receiver has issued.
   std::optional<Ticket> issued_ticket;
   std::optional<Ticket> returned_ticket;
-  /// With an answer: its sender keeps the requester for this multiple of kCorrespondentLifetime. 0 counts
-  /// as 1.
-  std::uint8_t interval_factor = 0;
 
   [[nodiscard]] bool is_bare_query() const { return query && get_answered_nonce() == 0; }
   /// Returns 0 if the message has no answer.
@@ -197,7 +194,7 @@ struct DirectMessage {
   }
   VENTO_FIELDS(query, answer, update, acknowledgment, clone_hint, echoed_timestamp, correspondents,
                correspondents_owner, publication_token, is_tentative, tagged_answer, tagged_update,
-               reverse_query, issued_ticket, returned_ticket, interval_factor)
+               reverse_query, issued_ticket, returned_ticket, kReservedField)
 };
 
 /// A datagram that the daemons pass along their routes to `locator`.

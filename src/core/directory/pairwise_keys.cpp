@@ -7,9 +7,12 @@ namespace {
 
 static_assert(sizeof(Ticket) == crypto_secretbox_MACBYTES + crypto_box_BEFORENMBYTES);
 
-Tag compute_tag(const SecretKey& key, const PublicKey& receiver, const LocatorRecord& record) {
-  Bytes content = record.encode_content();
-  content.insert(content.end(), receiver.begin(), receiver.end());
+/// The content fits into one block of the hash. `key` already depends on both public keys.
+Tag compute_tag(const SecretKey& key, StableId sender, StableId receiver, TaggedRecord record) {
+  record.public_key.reset();
+  record.owner = sender;
+  record.tag = get_stable_address(receiver);
+  const Bytes content = encode_message(record);
   Tag tag{};
   crypto_generichash(tag.data(), tag.size(), content.data(), content.size(), key.data(), key.size());
   return tag;
@@ -31,7 +34,7 @@ bool PairwiseKeys::add_key(StableId id, const PublicKey& public_key, const std::
   Peer peer{public_key};
   if (!ticket || crypto_secretbox_open_easy(peer.shared_key.data(), ticket->data(), ticket->size(),
                                             derive_ticket_nonce(public_key).data(),
-                                            signer_.derive_ticket_key().data()) != 0) {
+                                            signer_.get_ticket_key().data()) != 0) {
     ++agreement_count_;
     const std::optional<SecretKey> shared_key = signer_.agree_on_key(public_key);
     if (!shared_key) return false;
@@ -54,39 +57,49 @@ void PairwiseKeys::clear() {
 
 TaggedRecord PairwiseKeys::tag_record(StableId receiver, const LocatorRecord& record,
                                       bool includes_public_key) const {
-  const Peer& peer = peers_.at(receiver);
-  return {includes_public_key ? std::optional(record.public_key) : std::nullopt,
-          includes_public_key ? 0 : signer_.get_id(),
-          record.incarnation,
-          record.sequence,
-          record.locator,
-          record.nonce,
-          record.uptime,
-          compute_tag(peer.shared_key, peer.public_key, record)};
+  TaggedRecord tagged{.public_key = includes_public_key ? std::optional(record.public_key) : std::nullopt,
+                      .owner = includes_public_key ? 0 : signer_.get_id(),
+                      .incarnation = record.incarnation,
+                      .sequence = record.sequence,
+                      .locator = record.locator,
+                      .nonce = record.nonce,
+                      .uptime = record.uptime,
+                      .interval_factor = record.interval_factor};
+  tagged.tag = compute_tag(peers_.at(receiver).shared_key, signer_.get_id(), receiver, tagged);
+  return tagged;
 }
 
-std::optional<LocatorRecord> PairwiseKeys::open_record(const TaggedRecord& tagged) const {
-  const auto peer = peers_.find(tagged.get_owner());
+std::optional<LocatorRecord> PairwiseKeys::open_record(StableId owner, const TaggedRecord& tagged) const {
+  const auto peer = peers_.find(owner);
   if (peer == peers_.end()) return std::nullopt;
-  const LocatorRecord record{.public_key = peer->second.public_key,
-                             .incarnation = tagged.incarnation,
-                             .sequence = tagged.sequence,
-                             .locator = tagged.locator,
-                             .nonce = tagged.nonce,
-                             .uptime = tagged.uptime,
-                             .tagged_owner = peer->first};
-  const Tag tag = compute_tag(peer->second.shared_key, signer_.get_record().public_key, record);
-  return crypto_verify_16(tag.data(), tagged.tag.data()) == 0 ? std::optional(record) : std::nullopt;
+  const Tag tag = compute_tag(peer->second.shared_key, owner, signer_.get_id(), tagged);
+  if (crypto_verify_16(tag.data(), tagged.tag.data()) != 0) return std::nullopt;
+  return LocatorRecord{.public_key = peer->second.public_key,
+                       .incarnation = tagged.incarnation,
+                       .sequence = tagged.sequence,
+                       .locator = tagged.locator,
+                       .nonce = tagged.nonce,
+                       .uptime = tagged.uptime,
+                       .tagged_owner = owner,
+                       .interval_factor = tagged.interval_factor};
 }
 
-Tag PairwiseKeys::tag_query(StableId receiver, Duration timestamp) const {
+Tag PairwiseKeys::tag_query(StableId receiver, Duration timestamp, std::uint8_t interval_factor) const {
   const LocatorRecord& own = signer_.get_record();
-  return tag_record(receiver, {own.public_key, own.incarnation, 0, own.locator, 0, timestamp}, false).tag;
+  return tag_record(receiver,
+                    {.incarnation = own.incarnation,
+                     .locator = own.locator,
+                     .uptime = timestamp,
+                     .interval_factor = interval_factor},
+                    false)
+      .tag;
 }
 
 bool PairwiseKeys::verify_query(StableId sender, Incarnation incarnation, const Ipv6Address& locator,
-                                Duration timestamp, const Tag& tag) const {
-  return open_record({std::nullopt, sender, incarnation, 0, locator, 0, timestamp, tag}).has_value();
+                                Duration timestamp, std::uint8_t interval_factor, const Tag& tag) const {
+  return open_record(sender,
+                     {std::nullopt, sender, incarnation, 0, locator, 0, timestamp, tag, interval_factor})
+      .has_value();
 }
 
 std::optional<Ticket> PairwiseKeys::issue_ticket(StableId receiver) const {
@@ -94,7 +107,7 @@ std::optional<Ticket> PairwiseKeys::issue_ticket(StableId receiver) const {
   const Peer& peer = peers_.at(receiver);
   Ticket ticket{};
   crypto_secretbox_easy(ticket.data(), peer.shared_key.data(), peer.shared_key.size(),
-                        derive_ticket_nonce(peer.public_key).data(), signer_.derive_ticket_key().data());
+                        derive_ticket_nonce(peer.public_key).data(), signer_.get_ticket_key().data());
   return ticket;
 }
 

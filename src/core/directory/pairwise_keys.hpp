@@ -2,9 +2,9 @@
 //
 // It follows from the two node keys alone (X25519, as in crypto_box), so no message negotiates it, and it
 // survives restarts of either end. Apart from this node, only the owner of the other address can compute it.
-// A tag covers the record and both public keys in the order sender, receiver, so it cannot be reflected.
+// A tag covers the record and both addresses in the order sender, receiver, so it cannot be reflected.
 //
-// The agreement costs about as much as two verifications. A node with many correspondents therefore gives
+// The agreement costs about as much as a verification. A node with many correspondents therefore gives
 // each a ticket: their key, encrypted for the node itself. After a restart, it opens the tickets that they
 // return.
 #pragma once
@@ -31,12 +31,14 @@ struct TaggedRecord {
   std::uint64_t nonce = 0;
   Duration uptime{};
   Tag tag{};
+  /// In an answer: the owner keeps the requester for this multiple of kCorrespondentLifetime. 0 counts as 1.
+  std::uint8_t interval_factor = 0;
 
   [[nodiscard]] StableId get_owner() const { return public_key ? derive_stable_id(*public_key) : owner; }
   [[nodiscard]] bool is_valid() const {
     return incarnation != 0 && sequence != 0 && is_locator_address(locator);
   }
-  VENTO_FIELDS(public_key, owner, incarnation, sequence, locator, nonce, uptime, tag)
+  VENTO_FIELDS(public_key, owner, incarnation, sequence, locator, nonce, uptime, tag, interval_factor)
 };
 
 class PairwiseKeys {
@@ -60,13 +62,13 @@ class PairwiseKeys {
   /// `receiver` must have a key, here and in issue_ticket.
   [[nodiscard]] TaggedRecord tag_record(StableId receiver, const LocatorRecord& record,
                                         bool includes_public_key) const;
-  /// Returns no value if the owner has no key or the tag is wrong.
-  [[nodiscard]] std::optional<LocatorRecord> open_record(const TaggedRecord& tagged) const;
+  /// Returns no value if `owner` has no key or the tag is wrong.
+  [[nodiscard]] std::optional<LocatorRecord> open_record(StableId owner, const TaggedRecord& tagged) const;
   /// Returns the tag of this node's query to `receiver`, sent at the uptime `timestamp`. It is that of a
   /// record with the sequence number 0, which no other record has.
-  [[nodiscard]] Tag tag_query(StableId receiver, Duration timestamp) const;
+  [[nodiscard]] Tag tag_query(StableId receiver, Duration timestamp, std::uint8_t interval_factor) const;
   [[nodiscard]] bool verify_query(StableId sender, Incarnation incarnation, const Ipv6Address& locator,
-                                  Duration timestamp, const Tag& tag) const;
+                                  Duration timestamp, std::uint8_t interval_factor, const Tag& tag) const;
 
   /// Returns no value while this node has few keys.
   [[nodiscard]] std::optional<Ticket> issue_ticket(StableId receiver) const;

@@ -1,6 +1,7 @@
 #include "directory/pairwise_keys.hpp"
 
 #include <gtest/gtest.h>
+#include <sodium.h>
 
 #include "directory/test_node.hpp"
 
@@ -125,8 +126,22 @@ TEST_F(PairwiseKeysTest, NeitherAnotherCorrespondentNorAReflectionPassesForTheOw
 
 TEST_F(PairwiseKeysTest, KeyOfAnotherAddressOrOfSmallOrderIsRefused) {
   EXPECT_FALSE(server.endpoint.keys.add_key(7, client.endpoint.signer.get_record().public_key));
-  const PublicKey identity{1};
-  EXPECT_FALSE(server.endpoint.keys.add_key(derive_stable_id(identity), identity));
+  PublicKey minus_one{};
+  minus_one.fill(0xff);
+  minus_one.front() = 0xec;
+  // The points of order 1, 2 and 4.
+  for (const PublicKey& key : {PublicKey{1}, minus_one, PublicKey{}})
+    EXPECT_FALSE(server.endpoint.keys.add_key(derive_stable_id(key), key));
+}
+
+TEST_F(PairwiseKeysTest, ConversionOfAKeyEqualsThatOfLibsodium) {
+  for (unsigned index = 0; index < 1000; ++index) {
+    const NodeKey seed{static_cast<std::uint8_t>(index), static_cast<std::uint8_t>(index >> 8U)};
+    const PublicKey key = RecordSigner(seed, 1, {}).get_record().public_key;
+    PublicKey expected{};
+    ASSERT_EQ(crypto_sign_ed25519_pk_to_curve25519(expected.data(), key.data()), 0);
+    ASSERT_EQ(convert_public_key(key), expected) << index;
+  }
 }
 
 TEST_F(PairwiseKeysTest, RestartedServerNeedsNoAgreementWhicheverEndAsksFirst) {

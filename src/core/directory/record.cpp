@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <boost/integer/mod_inverse.hpp>
+#include <boost/multiprecision/cpp_int.hpp>
 #include <string_view>
 
 namespace vento {
@@ -41,6 +43,23 @@ StableId derive_stable_id(const PublicKey& public_key) {
   return read_id(hash.data());
 }
 
+// The map of RFC 7748: u = (1 + y) / (1 - y) = 2 / (1 - y) - 1. The conversion of libsodium also checks the
+// subgroup, which doubles the cost of an agreement. X25519 is safe for any u, so it needs no such check.
+std::optional<PublicKey> convert_public_key(PublicKey public_key) {
+  using Integer = boost::multiprecision::int512_t;
+  const Integer prime = (Integer(1) << 255) - 19;
+  // The sign of x.
+  public_key.back() &= 0x7f;
+  Integer y;
+  import_bits(y, public_key.rbegin(), public_key.rend());
+  const Integer denominator = (2 * prime + 1 - y) % prime;
+  if (denominator == 0) return std::nullopt;
+  const Integer u = (2 * boost::integer::mod_inverse(denominator, prime) - 1) % prime;
+  PublicKey exchange_key{};
+  export_bits(u, exchange_key.begin(), 8, false);
+  return exchange_key;
+}
+
 Bytes LocatorRecord::encode_content() const {
   constexpr std::string_view kDomain = "vento locator record";
   LocatorRecord content = *this;
@@ -62,6 +81,8 @@ RecordSigner::RecordSigner(const NodeKey& key, Incarnation incarnation, Instant 
 
 void RecordSigner::set_key(const NodeKey& key) {
   crypto_sign_seed_keypair(record_.public_key.data(), secret_key_.data(), key.data());
+  crypto_sign_ed25519_sk_to_curve25519(exchange_key_.data(), secret_key_.data());
+  crypto_kdf_derive_from_key(ticket_key_.data(), ticket_key_.size(), 1, "vtticket", key.data());
   id_ = record_.get_owner();
   if (has_locator()) sign_record(record_);
 }
@@ -96,22 +117,11 @@ std::array<std::uint8_t, 64> RecordSigner::sign_content(ByteSpan content) const 
 }
 
 std::optional<SecretKey> RecordSigner::agree_on_key(const PublicKey& public_key) const {
-  PublicKey exchange_public_key{};
-  SecretKey exchange_secret_key{};
+  const std::optional<PublicKey> peer_key = convert_public_key(public_key);
   SecretKey shared_key{};
-  crypto_sign_ed25519_sk_to_curve25519(exchange_secret_key.data(), secret_key_.data());
-  if (crypto_sign_ed25519_pk_to_curve25519(exchange_public_key.data(), public_key.data()) != 0 ||
-      crypto_box_beforenm(shared_key.data(), exchange_public_key.data(), exchange_secret_key.data()) != 0)
+  if (!peer_key || crypto_box_beforenm(shared_key.data(), peer_key->data(), exchange_key_.data()) != 0)
     return std::nullopt;
   return shared_key;
-}
-
-SecretKey RecordSigner::derive_ticket_key() const {
-  SecretKey seed{};
-  SecretKey key{};
-  crypto_sign_ed25519_sk_to_seed(seed.data(), secret_key_.data());
-  crypto_kdf_derive_from_key(key.data(), key.size(), 1, "vtticket", seed.data());
-  return key;
 }
 
 }  // namespace vento

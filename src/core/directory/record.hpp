@@ -22,6 +22,9 @@ std::optional<StableId> parse_stable_id(const Ipv6Address& address);
 inline StableId to_stable_id(NodeId node_id) { return node_id >> 8; }
 inline bool is_locator_address(const Ipv6Address& address) { return kLocatorSpace.contains({address, 128}); }
 
+/// Returns the X25519 key of the Ed25519 `public_key`, or no value for the neutral element.
+std::optional<PublicKey> convert_public_key(PublicKey public_key);
+
 /// `sequence` orders the records of one incarnation. Those of different incarnations have no order: only a
 /// signed `nonce` shows which incarnation is running.
 struct LocatorRecord {
@@ -36,12 +39,14 @@ struct LocatorRecord {
   /// Not on the wire. If set, the record has no signature, and the pairwise key of this owner has verified
   /// it.
   StableId tagged_owner = 0;
+  /// Not on the wire. See TaggedRecord::interval_factor.
+  std::uint8_t interval_factor = 0;
 
   /// The address follows from `public_key`, so a valid signature is always that of the address's owner.
   [[nodiscard]] StableId get_owner() const {
     return tagged_owner != 0 ? tagged_owner : derive_stable_id(public_key);
   }
-  /// Returns the bytes that a signature or tag covers.
+  /// Returns the bytes that a signature covers.
   [[nodiscard]] Bytes encode_content() const;
   [[nodiscard]] bool has_valid_signature() const;
 
@@ -76,12 +81,14 @@ class RecordSigner {
   [[nodiscard]] std::array<std::uint8_t, 64> sign_content(ByteSpan content) const;
   /// See PairwiseKeys. Returns no value if `public_key` is invalid.
   [[nodiscard]] std::optional<SecretKey> agree_on_key(const PublicKey& public_key) const;
-  [[nodiscard]] SecretKey derive_ticket_key() const;
+  [[nodiscard]] const SecretKey& get_ticket_key() const { return ticket_key_; }
 
  private:
   void sign_record(LocatorRecord& record) const;
 
   std::array<std::uint8_t, 64> secret_key_{};
+  SecretKey exchange_key_{};
+  SecretKey ticket_key_{};
   StableId id_ = 0;
   LocatorRecord record_;
   Instant start_time_;

@@ -39,7 +39,7 @@ bool Resolver::adopt_route(StableId id, const Ipv6Address& locator) {
 bool Resolver::adopt_correspondent(StableId id, const Ipv6Address& locator) {
   Entry* entry = find_or_add_entry(id);
   if (entry == nullptr) return false;
-  if (std::exchange(entry->is_stored, true) || find_locator(id)) return true;
+  if (std::exchange(entry->stored_locator, locator) || find_locator(id)) return true;
   entry->claimed_locator = locator;
   entry->expiry = entry->claim_expiry = context_.now + kCorrespondentLifetime;
   schedule_poll(*entry, entry->expiry);
@@ -47,9 +47,10 @@ bool Resolver::adopt_correspondent(StableId id, const Ipv6Address& locator) {
 }
 
 void Resolver::store_correspondent(StableId id) {
-  entries_.at(id).is_stored = true;
+  Entry& entry = entries_.at(id);
+  entry.stored_locator = find_locator(id);
   unresolved_ids_.erase(id);
-  endpoint_.output.correspondents[get_stable_prefix(id)] = find_locator(id);
+  endpoint_.output.correspondents[get_stable_prefix(id)] = entry.stored_locator;
 }
 
 void Resolver::handle_user_packet(ByteSpan packet, Duration age) {
@@ -117,7 +118,7 @@ bool Resolver::is_proven_confirmation(const Entry& entry, const Query& query) co
   const Duration age = context_.now - entry.incarnation_start_time - query.timestamp;
   return query.tag && std::chrono::abs(age) < kMaxRetryTimeout &&
          endpoint_.keys.verify_query(entry.id, entry.incarnation, query.requester_locator, query.timestamp,
-                                     *query.tag);
+                                     query.interval_factor, *query.tag);
 }
 
 std::uint8_t Resolver::get_own_interval_factor() const {
@@ -167,13 +168,15 @@ std::optional<Query> Resolver::record_requester(Entry& entry, const Query& query
     endpoint_.relocated_ids.push_back(query.requester);
   // Version 0.3.0 sends no key, and keeps its intervals.
   const bool has_key = query.requester_key || query.has_pairwise_key;
+  const bool is_current = entry.incarnation == incarnation && entry.locator == query.requester_locator;
+  const bool is_proven = is_current && is_proven_confirmation(entry, query);
+  const std::uint8_t requested_factor = is_proven ? query.interval_factor : entry.interval_factor;
   entry.interval_factor =
-      clamp_interval_factor(has_key ? std::max(query.interval_factor, get_own_interval_factor()) : 0);
+      clamp_interval_factor(has_key ? std::max(requested_factor, get_own_interval_factor()) : 0);
   entry.claim_expiry = context_.now + kMaxConfirmInterval * entry.interval_factor;
-  if (!entry.is_stored) store_correspondent(query.requester);
-  if (entry.incarnation == query.requester_incarnation && entry.locator == query.requester_locator) {
+  if (!entry.stored_locator) store_correspondent(query.requester);
+  if (is_current) {
     // One end's confirmations serve both.
-    const bool is_proven = is_proven_confirmation(entry, query);
     if (is_proven) entry.next_confirmation = context_.now + get_confirm_interval(entry, false) * 3 / 2;
     // Any member can forge another query, so it keeps no locator that has failed a confirmation.
     if (is_proven || entry.failure_backoff.get_interval() <= kLookupTimeout) extend_entry(entry);
@@ -245,13 +248,11 @@ void Resolver::answer_query(const Query& query) {
   }
   DirectMessage message{.echoed_timestamp = query.timestamp,
                         .is_tentative = context_.now < endpoint_.tentative_end};
-  if (entry != nullptr && entry->interval_factor > 1) message.interval_factor = entry->interval_factor;
   if (entry != nullptr &&
       (answer_count < kMaxTaggedAnswerCount || !signature_limiter_.take_token(context_.now)) &&
       (query.requester_key ? keys.add_key(query.requester, *query.requester_key, query.ticket)
                            : query.has_pairwise_key && keys.has_key(query.requester))) {
-    message.tagged_answer = keys.tag_record(
-        query.requester, endpoint_.signer.make_answer(context_.now, query.nonce), !query.has_pairwise_key);
+    message.tagged_answer = tag_answer(*entry, query.nonce, !query.has_pairwise_key);
     if (reverse_query) {
       message.reverse_query = {reverse_query->nonce, reverse_query->attempt, reverse_query->timestamp,
                                reverse_query->has_ticket};
@@ -271,6 +272,12 @@ void Resolver::answer_query(const Query& query) {
   endpoint_.send_datagram(query.requester_locator, message, transport);
 }
 
+TaggedRecord Resolver::tag_answer(const Entry& entry, std::uint64_t nonce, bool includes_public_key) const {
+  LocatorRecord answer = endpoint_.signer.make_answer(context_.now, nonce);
+  if (entry.interval_factor > 1) answer.interval_factor = entry.interval_factor;
+  return endpoint_.keys.tag_record(entry.id, answer, includes_public_key);
+}
+
 std::optional<LocatorRecord> Resolver::open_answer(const DirectMessage& message) {
   PairwiseKeys& keys = endpoint_.keys;
   if (!message.tagged_answer) return std::nullopt;
@@ -278,14 +285,15 @@ std::optional<LocatorRecord> Resolver::open_answer(const DirectMessage& message)
   const StableId id = tagged.get_owner();
   if (!entries_.contains(id)) return std::nullopt;
   if (tagged.public_key) keys.add_key(id, *tagged.public_key, message.returned_ticket);
-  const std::optional<LocatorRecord> answer = keys.open_record(tagged);
+  const std::optional<LocatorRecord> answer = keys.open_record(id, tagged);
   if (!answer) ++endpoint_.counters.refused_message_count;
   if (answer && message.issued_ticket) keys.store_ticket(id, *message.issued_ticket);
   return answer;
 }
 
 void Resolver::expand_tagged_fields(DirectMessage& message, Transport transport) {
-  if (message.tagged_update) message.update = endpoint_.keys.open_record(*message.tagged_update);
+  if (message.tagged_update)
+    message.update = endpoint_.keys.open_record(message.tagged_update->get_owner(), *message.tagged_update);
   const std::optional<LocatorRecord> answer = open_answer(message);
   if (!answer) return;
   message.answer = answer;
@@ -300,8 +308,7 @@ void Resolver::expand_tagged_fields(DirectMessage& message, Transport transport)
                    .has_crossed_slow_link = transport == Transport::kRelayed,
                    .requester_key = answer->public_key,
                    .has_pairwise_key = true,
-                   .has_ticket = message.reverse_query->has_ticket,
-                   .interval_factor = message.interval_factor};
+                   .has_ticket = message.reverse_query->has_ticket};
 }
 
 Query Resolver::make_query(StableId id, const Entry& entry, std::uint8_t attempt) const {
@@ -312,9 +319,9 @@ Query Resolver::make_query(StableId id, const Entry& entry, std::uint8_t attempt
                           attempt < kConfirmationAttemptCount;
   query.has_pairwise_key = endpoint_.keys.has_key(id);
   query.has_ticket = ticket.has_value();
-  query.interval_factor = get_own_interval_factor();
   if (query.is_confirmation && query.has_pairwise_key && attempt == 0) {
-    query.tag = endpoint_.keys.tag_query(id, query.timestamp);
+    query.interval_factor = get_own_interval_factor();
+    query.tag = endpoint_.keys.tag_query(id, query.timestamp, query.interval_factor);
     return query;
   }
   query.requester_key = endpoint_.signer.get_record().public_key;
@@ -326,8 +333,7 @@ void Resolver::repeat_answer(StableId id, DirectMessage& message) {
   const Entry& entry = entries_.at(id);
   if (entry.answered_attempt == 0 || context_.now >= entry.answer_time + kLookupTimeout) return;
   if (endpoint_.keys.has_key(id) && !signature_limiter_.take_token(context_.now)) {
-    message.tagged_answer =
-        endpoint_.keys.tag_record(id, endpoint_.signer.make_answer(context_.now, entry.answered_nonce), true);
+    message.tagged_answer = tag_answer(entry, entry.answered_nonce, true);
   } else {
     message.answer = endpoint_.signer.sign_answer(context_.now, entry.answered_nonce);
   }
@@ -335,7 +341,7 @@ void Resolver::repeat_answer(StableId id, DirectMessage& message) {
 }
 
 void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timestamp, bool is_tentative,
-                             bool is_predecessor_routed, std::uint8_t interval_factor) {
+                             bool is_predecessor_routed) {
   const auto found = entries_.find(answer.get_owner());
   if (found == entries_.end()) return;
   auto& [id, entry] = *found;
@@ -349,7 +355,6 @@ void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timest
   }
   if (!endpoint_.verify_record(answer)) return;
   Answer verified{answer, context_.now - std::clamp(answer.uptime, Duration::zero(), kMaxUptime)};
-  verified.interval_factor = interval_factor;
   if (echoed_timestamp > 0s) {
     const Duration round_trip = endpoint_.signer.get_uptime(context_.now) - echoed_timestamp;
     verified.round_trip = std::clamp(round_trip, Duration::zero(), kMaxRetryTimeout / kRetryRoundTripCount);
@@ -413,7 +418,7 @@ Duration Resolver::get_confirm_interval(const Entry& entry, bool is_first) {
 void Resolver::accept_answer(StableId id, Entry& entry, const Answer& answer) {
   end_lookup(entry);
   entry.failure_backoff.reset();
-  entry.interval_factor = clamp_interval_factor(answer.interval_factor);
+  entry.interval_factor = clamp_interval_factor(answer.record.interval_factor);
   entry.round_trip = answer.round_trip.value_or(entry.round_trip);
   entry.incarnation_start_time = answer.start_time;
   entry.proof_time = answer.query_time;
@@ -493,7 +498,7 @@ void Resolver::accept_record(StableId id, Entry& entry, const LocatorRecord& rec
 void Resolver::set_locator(Entry& entry, const Ipv6Address& locator) {
   if (std::exchange(entry.locator, locator) != locator) endpoint_.output.moved_ids.push_back(entry.id);
   entry.has_claimed_move = false;
-  store_correspondent(entry.id);
+  if (entry.stored_locator != locator) store_correspondent(entry.id);
   endpoint_.proven_correspondents.push_back({entry.id, locator});
   if (entry.lookup) entry.lookup->hint = locator;
   if (entry.route_expiry != kNever || !entry.packets.empty()) install_route(entry.id, entry);
@@ -623,7 +628,7 @@ Resolver::Entry* Resolver::find_or_add_entry(StableId id) {
 void Resolver::erase_entry(Entry& entry) {
   const StableId id = entry.id;
   endpoint_.counters.dropped_packet_count += take_packets(entry).size();
-  if (entry.is_stored) endpoint_.output.correspondents[get_stable_prefix(id)] = std::nullopt;
+  if (entry.stored_locator) endpoint_.output.correspondents[get_stable_prefix(id)] = std::nullopt;
   endpoint_.keys.release_key(id);
   timers_.erase({entry.poll_time, id});
   unresolved_ids_.erase(id);

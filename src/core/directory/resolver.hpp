@@ -50,7 +50,7 @@ class Resolver {
   void expand_tagged_fields(DirectMessage& message, Transport transport);
   /// With `is_predecessor_routed`, the routes show that the proven incarnation of the owner still runs.
   void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp = {}, bool is_tentative = false,
-                     bool is_predecessor_routed = false, std::uint8_t interval_factor = 0);
+                     bool is_predecessor_routed = false);
   /// `transport` has brought `update`, and takes the acknowledgment.
   void handle_update(const LocatorRecord& update, Transport transport = Transport::kDatagram);
   /// Applies `move`, which every member of the block has completed, to the locators of `id`.
@@ -122,7 +122,6 @@ class Resolver {
     std::optional<Duration> round_trip;
     /// When the answered query left, if `round_trip` has a value.
     Instant query_time = Instant::min();
-    std::uint8_t interval_factor = 0;
   };
 
   struct Claim {
@@ -200,10 +199,11 @@ class Resolver {
     Instant search_time{};
     /// The latest attempt, until `search_interval_` has passed.
     std::unique_ptr<Query> postponed_search;
-    /// DirectMessage::interval_factor of the latest answer in either direction.
+    /// TaggedRecord::interval_factor of the latest answer in either direction.
     std::uint8_t interval_factor = 1;
     bool is_silent = false;
-    bool is_stored = false;
+    /// What the host has stored for the next daemon.
+    std::optional<Ipv6Address> stored_locator;
     /// `locator` is not that of the record `sequence`, but follows from a BlockMove.
     bool is_translated = false;
     /// An unproven incarnation that has sent an update. Its answer is acknowledged instead.
@@ -220,7 +220,7 @@ class Resolver {
   void erase_entry(Entry& entry);
   /// Like find_or_add_entry, and starts an urgent lookup unless a locator or a failure is cached.
   Entry* request_entry(StableId id, const Ipv6Address& client);
-  /// Returns the DirectMessage::interval_factor that this node's load calls for, or 0 for the least.
+  /// Returns the TaggedRecord::interval_factor that this node's load calls for, or 0 for the least.
   [[nodiscard]] std::uint8_t get_own_interval_factor() const;
   void extend_entry(Entry& entry);
   /// Returns whether `query` is a recent confirmation that the proven incarnation of `entry` has tagged.
@@ -230,6 +230,8 @@ class Resolver {
   void record_contested_claim(const Claim& claim);
   /// Stores what the requester claims, and returns the query for its proof if one is due.
   std::optional<Query> record_requester(Entry& entry, const Query& query, bool is_second_copy);
+  [[nodiscard]] TaggedRecord tag_answer(const Entry& entry, std::uint64_t nonce,
+                                        bool includes_public_key) const;
   /// Returns the record of `message.tagged_answer`, if that is from a correspondent.
   std::optional<LocatorRecord> open_answer(const DirectMessage& message);
   [[nodiscard]] Query make_query(StableId id, const Entry& entry, std::uint8_t attempt) const;

@@ -165,11 +165,12 @@ struct ConfirmationTest : ResolverTest {
     client.resolver.handle_answer(client.request_answer(server));
   }
 
-  Query make_confirmation(std::uint64_t nonce) {
+  Query make_confirmation(std::uint64_t nonce, std::uint8_t interval_factor = 0) {
     server.context.now = client.context.now;
     Query query = server.endpoint.make_query(client.id, nonce, 0);
     query.is_confirmation = query.has_pairwise_key = true;
-    query.tag = server.endpoint.keys.tag_query(client.id, query.timestamp);
+    query.interval_factor = interval_factor;
+    query.tag = server.endpoint.keys.tag_query(client.id, query.timestamp, interval_factor);
     return query;
   }
 };
@@ -196,12 +197,24 @@ TEST_F(ConfirmationTest, ForgedAndReplayedOnesKeepNoRoute) {
   EXPECT_NE(client.resolver.resolve_id(server.id).state, State::kResolved);
 }
 
-TEST_F(ConfirmationTest, BusyRequesterIsKeptForItsIntervals) {
+TEST_F(ConfirmationTest, IntervalFactorCountsOnlyUnderTheTag) {
   Query query = make_confirmation(1);
   query.interval_factor = kMaxIntervalFactor;
   client.resolver.handle_query(query);
+  TaggedRecord answer = decode_message<DirectMessage>(client.poll().datagrams.at(0).payload)
+                            .value_or(DirectMessage{})
+                            .tagged_answer.value_or(TaggedRecord{});
+  EXPECT_EQ(answer.interval_factor, 0);
+  EXPECT_TRUE(server.endpoint.keys.open_record(client.id, answer));
+  answer.interval_factor = kMaxIntervalFactor;
+  EXPECT_FALSE(server.endpoint.keys.open_record(client.id, answer));
+}
+
+TEST_F(ConfirmationTest, BusyRequesterIsKeptForItsIntervals) {
+  client.resolver.handle_query(make_confirmation(1, kMaxIntervalFactor));
   const auto answer = decode_message<DirectMessage>(client.poll().datagrams.at(0).payload);
-  EXPECT_EQ(answer->interval_factor, kMaxIntervalFactor);
+  EXPECT_EQ(answer.value_or(DirectMessage{}).tagged_answer.value_or(TaggedRecord{}).interval_factor,
+            kMaxIntervalFactor);
   EXPECT_EQ(client.count_datagrams(kMaxIntervalFactor * kCorrespondentLifetime - 1s), 0U);
   EXPECT_TRUE(client.resolver.find_locator(server.id));
 }
