@@ -20,7 +20,7 @@ constexpr Duration kRouteRetentionTime = 50s;
 /// For a gateway whose offer is hidden by that of another, so that the client does not see its epoch.
 constexpr Duration kUnlistedRenewalInterval = 40s;
 constexpr Duration kFormerGatewayRetryInterval = 1s;
-/// After the timeout, the interval between probes is this fraction of the time since.
+/// The interval between probes is this fraction of the time since the timeout, or since the offers changed.
 constexpr int kProbeBackoffDivisor = 8;
 /// The part of a busy gateway's renewal interval over which its clients spread the requests that one event
 /// causes, and the part after which they repeat one.
@@ -140,7 +140,10 @@ std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
     repetition_end_ = now + get_timeout();
     is_renewal_pending_ = true;
   }
-  if (!std::ranges::is_permutation(candidates_, input.candidates)) next_probe_ = {};
+  if (!std::ranges::is_permutation(candidates_, input.candidates)) {
+    next_probe_ = {};
+    offer_change_time_ = now;
+  }
   candidates_ = input.candidates;
   hidden_gateways_ = input.hidden_gateways;
   if (!is_confirmed()) update_provisional_gateway(now, input);
@@ -240,6 +243,13 @@ void GatewaySelector::handle_failure(Instant now, const Input& input) {
     replace_gateway(now, id, ipv4_address);
     return;
   }
+  // The routes confirm the failure, and the hop-by-hop route needs no answer from behind a lossy path.
+  if (!is_ipv4_ && is_confirmed() && !has_refused_ && !has_gateway(candidates_, gateway_) &&
+      has_gateway(candidates_, input.routed_gateway.value_or(0)) &&
+      now >= std::max(failure_time_, offer_change_time_) + kMaxRoundTrip) {
+    replace_gateway(now, input.routed_gateway.value_or(0), 0);
+    return;
+  }
   const bool is_retained = now < failure_time_ + kRouteRetentionTime;
   if (is_retained && !is_routed_without_session(input)) return;
   // Yielding ends one of two sessions. An offer and its default route expire and return separately, so only
@@ -261,7 +271,7 @@ std::vector<GatewayId> GatewaySelector::list_probe_targets(Instant now) {
   const bool is_searching = now + kSearchLeadTime >= failure_time_;
   if (now < next_probe_ || (!is_searching && (needs_kernel_probe() || now < next_retry_))) return {};
   next_retry_ = now + get_retry_interval();
-  next_probe_ = now + std::min((now - failure_time_) / kProbeBackoffDivisor,
+  next_probe_ = now + std::min((now - std::max(failure_time_, offer_change_time_)) / kProbeBackoffDivisor,
                                has_refused_ ? renewal_interval_ : kUnlistedRenewalInterval);
   std::vector<GatewayId> targets = is_searching ? list_alternatives(now) : std::vector<GatewayId>();
   targets.push_back(gateway_);

@@ -9,10 +9,11 @@
 //
 // The gateway is probed while packets leave and none return. If it stays silent, other gateways are probed
 // too, and the nearest that answers takes over. Only a confirmed gateway gets a tunnel route. The silent
-// one stays as the former gateway, for its TCP connections, unless its silence lasts. It takes over again
-// when the other session ends. If only a routed gateway without sessions is left, the silent one stays
-// confirmed for its TCP connections, and other packets bypass it. A temporary refusal counts as a silence
-// whose timeout has passed. A provisional gateway is also confirmed when the route changes to another one.
+// one is also left for the routed gateway once its offer has gone. It stays as the former gateway, for its
+// TCP connections, unless its silence lasts. It takes over again when the other session ends. If only a
+// routed gateway without sessions is left, the silent one stays confirmed for its TCP connections, and other
+// packets bypass it. A temporary refusal counts as a silence whose timeout has passed. A provisional gateway
+// is also confirmed when the route changes to another one.
 //
 // A gateway is busy if it asks for more than the least renewal interval. Its clients then probe its kernel
 // instead of its daemon, spread the requests that an event causes, and repeat them more slowly.
@@ -159,6 +160,8 @@ class GatewaySelector {
   std::optional<Duration> last_sample_;
   std::vector<GatewayId> candidates_;
   std::vector<GatewayId> hidden_gateways_;
+  /// Of the latest change of the set `candidates_`.
+  Instant offer_change_time_{};
   Instant last_traffic_time_{};
   Instant last_reply_time_{};
   Instant next_renewal_{};

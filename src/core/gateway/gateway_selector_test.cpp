@@ -87,6 +87,19 @@ TEST_F(GatewaySelectorTest, TemporaryRefusalSelectsTheFormerGatewayWhileAProbeTo
   EXPECT_EQ(selector.get_gateway(), 1U);
 }
 
+TEST_F(GatewaySelectorTest, LeavesASilentGatewayWithoutAnOfferAlthoughTheAnswersOfTheRoutedOneAreLost) {
+  accepting = {};
+  input = {.candidates = {2, 1}, .routed_gateway = 2, .has_sent = true};
+  run_for(20s);
+  EXPECT_EQ(selector.get_gateway(), 1U);
+  input.candidates = {2};
+  run_for(2s);
+  EXPECT_EQ(selector.get_gateway(), 1U);
+  run_for(2s);
+  EXPECT_EQ(selector.get_gateway(), 2U);
+  EXPECT_EQ(selector.get_former_gateway().id, 1U);
+}
+
 TEST_F(GatewaySelectorTest, StaysWhenANearerGatewayAppears) {
   input = {.candidates = {2}, .routed_gateway = 2, .has_sent = true};
   run_for(10min);
