@@ -4,6 +4,7 @@ namespace vento {
 
 void GatewaySessions::set_config(SessionConfig config) {
   endpoint_.config = std::move(config);
+  idle_versions_ = {};
   server_.remove_denied_leases();
 }
 
@@ -24,6 +25,12 @@ bool GatewaySessions::poll(Instant now, const InputReader& read_input) {
   next_poll_ = now + kSelectorPollInterval;
   for (SessionClient& client : clients_) {
     const ClientInput input = read_input(client.is_ipv4());
+    // Only traffic, a route or a setting makes an idle client act.
+    std::optional<std::uint64_t>& idle_version = idle_versions_.at(client.is_ipv4() ? 1 : 0);
+    const bool is_idle =
+        input.is_enabled && client.is_idle(now) && !input.traffic.value_or(TrafficChanges{}).has_sent;
+    const std::optional version = is_idle ? std::optional(node_.get_gateway_version()) : std::nullopt;
+    if (std::exchange(idle_version, version) == version && is_idle) continue;
     GatewayView view = input.is_enabled ? node_.find_gateways(client.is_ipv4()) : GatewayView{};
     if (!client.is_ipv4() && input.is_enabled) routed_gateway_ = view.routed_gateway;
     client.poll(now, input, std::move(view));
@@ -33,7 +40,8 @@ bool GatewaySessions::poll(Instant now, const InputReader& read_input) {
 
 void GatewaySessions::handle_moves(Instant now, const std::vector<StableId>& moved_ids) {
   // The selector must tell the packets before a change of the hop-by-hop route from those after it.
-  if (has_seen_gateway() && !clients_[0].get_selector().is_confirmed()) {
+  if (has_seen_gateway() && !clients_[0].get_selector().is_confirmed() &&
+      std::exchange(routed_version_, node_.get_gateway_version()) != node_.get_gateway_version()) {
     const std::optional<GatewayId> id = node_.find_gateways(false).routed_gateway;
     if (std::exchange(routed_gateway_, id) != id) next_poll_ = {};
   }

@@ -48,6 +48,10 @@ class GatewaySessions {
   Instant next_poll_{};
   /// The origin of the hop-by-hop default route at the last poll.
   std::optional<GatewayId> routed_gateway_;
+  /// Node::get_gateway_version at the last check of that route.
+  std::optional<std::uint64_t> routed_version_;
+  /// The same at the last poll of each client, if that found it idle.
+  std::array<std::optional<std::uint64_t>, 2> idle_versions_;
 };
 
 }  // namespace vento

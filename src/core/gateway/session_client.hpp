@@ -73,6 +73,8 @@ class SessionClient {
   void handle_echo_reply(Instant now, const Ipv6Address& source);
 
   [[nodiscard]] bool is_ipv4() const { return is_ipv4_; }
+  /// Returns whether the client has no session, and needs none before its first packet.
+  [[nodiscard]] bool is_idle(Instant now) const { return selector_.is_idle() && now < route_deadline_; }
   [[nodiscard]] const GatewaySession& get_session() const { return session_; }
   [[nodiscard]] const GatewaySession& get_former_session() const { return former_session_; }
   [[nodiscard]] const GatewaySelector& get_selector() const { return selector_; }

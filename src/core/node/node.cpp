@@ -312,6 +312,10 @@ GatewayView Node::find_gateways(bool is_ipv4) const {
   return find_default_gateways(components_->groups.get_global_routes(), is_ipv4);
 }
 
+std::uint64_t Node::get_gateway_version() const {
+  return components_->groups.get_global_routes().get_version();
+}
+
 void Node::set_gateway_policy(GatewayPolicy policy) {
   components_->groups.get_global_routes().set_gateway_filter(
       [policy = std::move(policy)](const Route& route) { return is_gateway_route_accepted(route, policy); });

@@ -93,6 +93,8 @@ class Node {
   [[nodiscard]] bool is_shutdown_complete() const;
 
   [[nodiscard]] GatewayView find_gateways(bool is_ipv4) const;
+  /// Changes whenever the result of find_gateways may.
+  [[nodiscard]] std::uint64_t get_gateway_version() const;
   [[nodiscard]] NodeStatus get_status() const;
   [[nodiscard]] std::vector<RouteStatus> get_routes() const;
 
