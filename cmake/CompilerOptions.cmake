@@ -22,6 +22,8 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   # See journal/router-toolchain.md.
   if(CMAKE_BUILD_TYPE STREQUAL MinSizeRel)
     add_compile_options(-fno-sized-deallocation -fnew-infallible "SHELL:-mllvm -inlinehint-threshold=50")
+    # Exceptions work without run-time type information, which has the name of each lambda in a std::function.
+    add_compile_options(-fno-rtti)
     add_link_options(LINKER:-mllvm,-inlinehint-threshold=50)
   endif()
 endif()

@@ -70,7 +70,17 @@ would suffice was wrong. The hub with 20 leaves, in thousands of instructions pe
 | Before | 64.6, 63.7, 64.4 | 94.7, 100.8, 94.0 |
 | Chosen | 101.7 (with two signature checks), 68.3, 64.7 | 100.3, 95.8, 99.0 |
 
-The next saving is CLI11. The locales would stay, since toml++ parses numbers with a stream.
+Membership and further routes needed 250 kB more. Each row includes those above it. No change touches the code that runs for each packet.
+
+| Big-endian `ventod` | MB |
+|---|--:|
+| `29eb2dc` | 2.906 |
+| `getopt_long` instead of CLI11, and no code for peers of 0.1.0 and 0.2.0 | 2.749 |
+| `-fno-rtti`: each lambda in a `std::function` had its mangled name and two virtual functions | 2.690 |
+| `-Oz` for the reports and the gateway driver, and `std::stable_sort` in seven places. An instance of libc++'s `std::sort` takes 3 to 9 kB without its helpers, and one of `std::stable_sort` about 1 kB | 2.629 |
+
+`--icf=all` with lld's `-O2` saved only 5 kB, and is not used. What remains: the locales take 116 kB and further functions of libc, because toml++ parses floats with a stream and libc++ 19 has no
+`std::from_chars` for them. The unwinding tables take 187 kB. 44,700 instructions, or 179 kB, are `nop`, mostly in delay slots that Clang does not fill.
 
 ## Other limits of qemu-user
 

@@ -62,8 +62,11 @@ int main(int argument_count, char** arguments) {
     fmt::print(stderr, "ventoctl: the reply of ventod is incomplete: {}{}\n", error.what(),
                vento::kOlderDaemonHint);
     return 1;
+  } catch (const std::invalid_argument& error) {
+    fmt::print(stderr, "ventoctl: {}\n", error.what());
+    return 2;
   } catch (const std::exception& error) {
     fmt::print(stderr, "ventoctl: {}\n", error.what());
-    return dynamic_cast<const std::invalid_argument*>(&error) != nullptr ? 2 : 1;
+    return 1;
   }
 }

@@ -31,3 +31,7 @@ cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL set_property
   TARGET vento_config vento_control vento_gateway vento_sessions vento_state vento_topology vento_tunnel vento_ventoctl
     vento_dns vento_names vento_consensus vento_placement vento_migration
   APPEND PROPERTY COMPILE_OPTIONS $<$<CONFIG:MinSizeRel>:-Oz>)
+if(CMAKE_BUILD_TYPE STREQUAL MinSizeRel)
+  file(GLOB rarely_run_sources *reports.cpp gateway_driver.cpp name_conflict_*.cpp radio_driver.cpp main.cpp)
+  set_source_files_properties(${rarely_run_sources} PROPERTIES COMPILE_OPTIONS -Oz)
+endif()

@@ -30,8 +30,11 @@ int main(int argument_count, char** arguments) {
     }
     vento::Daemon(std::move(command_line), std::move(config)).run_until_stopped();
     return 0;
+  } catch (const vento::ConfigError& error) {
+    fmt::print(stderr, "ventod: {}\n", error.what());
+    return 2;
   } catch (const std::exception& error) {
     fmt::print(stderr, "ventod: {}\n", error.what());
-    return dynamic_cast<const vento::ConfigError*>(&error) != nullptr ? 2 : 1;
+    return 1;
   }
 }

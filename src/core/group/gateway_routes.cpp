@@ -65,7 +65,7 @@ void append_offers(const RouteScope& scope, const GatewayAnnouncements& announce
 /// Returns GatewayView::prefixes.
 std::vector<GatewayPrefix> select_locator_prefixes(std::vector<GatewayPrefix> prefixes) {
   // In ascending order, a prefix directly precedes those inside it.
-  std::ranges::sort(prefixes, {}, &GatewayPrefix::prefix);
+  std::ranges::stable_sort(prefixes, {}, &GatewayPrefix::prefix);
   std::vector<GatewayPrefix> selected;
   std::optional<Ipv6Prefix> enclosing;
   for (const GatewayPrefix& entry : prefixes) {

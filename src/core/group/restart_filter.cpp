@@ -32,7 +32,7 @@ RestartFilter::RestartFilter(Context& context, const LinkLayer& links, const Gro
       groups_(groups),
       inherited_routes_(std::move(inherited_routes)),
       state_(inherited_routes_.empty() ? State::kFinished : State::kRejoining) {
-  std::ranges::sort(inherited_routes_, std::greater(), &KernelRoute::prefix);
+  std::ranges::stable_sort(inherited_routes_, std::greater(), &KernelRoute::prefix);
 }
 
 bool RestartFilter::poll() {

@@ -146,7 +146,7 @@ void RouteOrigins::add_inherited_locator(const Membership& group, const Prefix& 
 void RouteOrigins::apply_origins(NetworkRoutes& network_routes) {
   network_routes.poll(networks_);
   // Of several origins for one destination, the cheapest counts.
-  std::ranges::sort(children_, {}, [](const auto& origin) {
+  std::ranges::stable_sort(children_, {}, [](const auto& origin) {
     return std::tuple(origin.second.cost, origin.second.destination, ~origin.second.value);
   });
   for (auto& [id, group] : memberships_) {

@@ -34,7 +34,7 @@ constexpr const char* kLocatorTranslationSet = "locator_translations";
 /// Returns the prefixes that have an acknowledgment counter, each before those that contain it.
 std::vector<Ipv6Prefix> list_acknowledged_prefixes(const EdgePolicy& policy) {
   std::vector<Ipv6Prefix> prefixes = policy.announced_prefixes;
-  std::ranges::sort(prefixes, std::greater{});
+  std::ranges::stable_sort(prefixes, std::greater{});
   if (policy.ipv4.is_gateway) prefixes.push_back(kIpv4Space);
   if (policy.is_default_gateway) prefixes.push_back(kDefaultPrefix);
   return prefixes;

@@ -83,8 +83,8 @@ std::vector<IpRoute> list_site_overrides(const std::vector<IpRoute>& fixed_prefi
                                          const UplinkTable& uplink_table) {
   std::vector<IpRoute> overrides;
   std::vector<IpRoute> site_routes = uplink_table.list_site_routes();
-  std::ranges::sort(site_routes, {},
-                    [](const IpRoute& route) { return std::pair(-route.prefix.length, route.metric); });
+  std::ranges::stable_sort(
+      site_routes, {}, [](const IpRoute& route) { return std::pair(-route.prefix.length, route.metric); });
   for (const IpRoute& learned : fixed_prefix_routes) {
     const auto own = std::ranges::find_if(
         site_routes, [&](const IpRoute& route) { return covers_prefix(route.prefix, learned.prefix); });
@@ -141,7 +141,7 @@ std::pair<std::vector<GatewayPrefix>, Ipv6Address> parse_translation_records(
     prefixes.push_back({route.prefix, route.metric == kTranslatedPrefixMetric});
     locator = route.source.address;
   }
-  std::ranges::sort(prefixes, std::greater(), &GatewayPrefix::prefix);
+  std::ranges::stable_sort(prefixes, std::greater(), &GatewayPrefix::prefix);
   return {prefixes, locator};
 }
 

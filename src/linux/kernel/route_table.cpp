@@ -104,7 +104,8 @@ std::vector<KernelRoute> KernelRouteTable::adopt_routes(const std::vector<RouteE
 // The kernel applies a batch route by route. The `unreachable` route of a group must never exist without the
 // routes of its children, so it is written after them and removed before them.
 void KernelRouteTable::replace_routes(std::vector<KernelRoute> routes) {
-  std::ranges::sort(routes, std::greater(), [](const KernelRoute& route) { return route.prefix.length; });
+  std::ranges::stable_sort(routes, std::greater(),
+                           [](const KernelRoute& route) { return route.prefix.length; });
   std::erase_if(routes, [](const KernelRoute& route) { return !is_permitted(route.prefix); });
   for (const KernelRoute& route : routes) {
     routes_[route.prefix] = route;
@@ -148,7 +149,7 @@ void KernelRouteTable::set_preferred_sources(const PreferredSources& sources) {
 }
 
 void KernelRouteTable::remove_routes(std::vector<Ipv6Prefix> prefixes) {
-  std::ranges::sort(prefixes, {}, &Ipv6Prefix::length);
+  std::ranges::stable_sort(prefixes, {}, &Ipv6Prefix::length);
   for (const Ipv6Prefix& prefix : prefixes) {
     const auto route = routes_.extract(prefix);
     if (!route) continue;
