@@ -1,0 +1,1 @@
+vento_add_module(trust vento_address)
