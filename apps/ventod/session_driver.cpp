@@ -372,6 +372,7 @@ std::optional<ConnectionPinner::State> SessionDriver::get_slots() const {
     slots.ipv4_addresses.at(slots.slot ^ 1) = client.get_former_session().ipv4_address;
     const std::string_view reason = client.get_review().get_reason();
     slots.is_voluntary = slots.has_former_gateway && (reason == "better_rate" || reason == "drained");
+    slots.is_drain_overdue = client.get_review().is_former_drain_overdue(read_clock());
     state.at(is_ipv4 ? 1 : 0) = selector.is_idle() ? GatewaySlots{slots.slot} : slots;
   }
   return state;

@@ -15,6 +15,8 @@ constexpr Duration kMaxHold = 4h;
 /// After a voluntary change.
 constexpr Duration kMinSelectionTime = 5min;
 constexpr Duration kReportLifetime = 5min;
+/// A short call can end in this time. A VPN never does, and would keep the drain from ending.
+constexpr Duration kFlowDrainTimeout = 5min;
 constexpr std::size_t kMaxCandidateCount = 4 * kOfferDestinationCount;
 /// A clean link of 128 Mbit/s has the cost 1.
 constexpr std::uint64_t kMicrosecondsPerCost = 1'000'000 / 128;
@@ -73,6 +75,7 @@ void GatewayReview::update_candidates(Instant now, const Input& input) {
                                      : GatewayReport{details->second.rate_kbit, details->second.client_count};
     if (std::exchange(candidate.cost, cost)) continue;
     candidate.stable_time = now + kMinOfferAge;
+    candidate.drain_start = kNever;
     if (id != gateway_) candidate.report_time = {};
   }
 }
@@ -145,6 +148,7 @@ bool GatewayReview::handle_acceptance(Instant now, GatewayId sender, const Sessi
   Candidate& candidate = candidates_.at(sender);
   candidate.report = acceptance.report;
   candidate.report_time = now;
+  candidate.drain_start = is_draining(sender) ? std::min(candidate.drain_start, now) : kNever;
   candidate.has_evidence =
       acceptance.echo_address ||
       (sender != gateway_ && acceptance.report.value_or(GatewayReport{}).client_count != 0);
@@ -163,6 +167,11 @@ std::optional<std::uint32_t> GatewayReview::estimate_rate_kbit(GatewayId id) con
   const std::uint64_t time =
       compute_transfer_time(*candidate.cost, candidate.report.value_or(GatewayReport{}), id == gateway_);
   return static_cast<std::uint32_t>(1'000'000'000 / std::max<std::uint64_t>(time, 1));
+}
+
+bool GatewayReview::is_former_drain_overdue(Instant now) const {
+  const auto found = candidates_.find(former_gateway_);
+  return found != candidates_.end() && found->second.drain_start <= now - kFlowDrainTimeout;
 }
 
 bool GatewayReview::uses_former_gateway(Instant now) const {

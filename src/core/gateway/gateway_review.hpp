@@ -33,6 +33,8 @@ class GatewayReview {
     /// From its last acceptance, at `report_time`. Version 0.3.0 sends none.
     std::optional<GatewayReport> report;
     Instant report_time{};
+    /// When its acceptances began to report a drain.
+    Instant drain_start = kNever;
     /// From the details of its offer. Without those, the best possible one.
     GatewayReport announced_report;
     /// That acceptance showed a passing health check, or other clients.
@@ -69,6 +71,8 @@ class GatewayReview {
   [[nodiscard]] std::optional<std::uint32_t> estimate_rate_kbit(GatewayId id) const;
   /// Returns whether a connection through the former gateway has recently had a packet.
   [[nodiscard]] bool uses_former_gateway(Instant now) const;
+  /// Returns whether the former gateway has been draining for so long that its UDP flows must move too.
+  [[nodiscard]] bool is_former_drain_overdue(Instant now) const;
 
  private:
   void update_candidates(Instant now, const Input& input);

@@ -142,6 +142,24 @@ TEST_F(GatewayReviewTest, ThirdGatewayDoesNotDisplaceConnectionsExceptInADrain) 
   EXPECT_EQ(homes[0].review.get_reason(), "drained");
 }
 
+TEST_F(GatewayReviewTest, FlowsLeaveAFormerGatewayAfterFiveMinutesOfItsDrain) {
+  add_homes(1, 2);
+  Home& home = homes[0];
+  home.input.former_gateway = 1;
+  const auto is_overdue_after = [&](Duration duration, bool is_draining) {
+    gateways[1].is_draining = is_draining;
+    gateways[1].has_offer = !is_draining;
+    exchange_messages(home, 1, SessionUse::kConnections);
+    run_for(duration);
+    return home.review.is_former_drain_overdue(now);
+  };
+  EXPECT_FALSE(is_overdue_after(1h, false));
+  EXPECT_FALSE(is_overdue_after(4min, true));
+  EXPECT_FALSE(is_overdue_after(1s, false));
+  EXPECT_FALSE(is_overdue_after(4min, true));
+  EXPECT_TRUE(is_overdue_after(1min, true));
+}
+
 TEST_F(GatewayReviewTest, ReasonNeedsNoPoll) {
   add_homes(1, 1);
   homes[0].review.set_gateway(now, 1);

@@ -203,15 +203,6 @@ bool needs_table(const ConnectionPinner::State& state, const ConnectionPinner::S
   return site.has_lan || state != ConnectionPinner::State{};
 }
 
-void release_connections(bool is_ipv4, const GatewaySlots& slots) {
-  const std::uint32_t former_slot = slots.slot ^ 1;
-  if (!is_ipv4) {
-    remove_marked_ipv6_flows(get_packet_mark(former_slot));
-  } else if (const std::uint32_t lease = slots.ipv4_addresses.at(former_slot); lease != 0) {
-    remove_lease_connections(lease, true);
-  }
-}
-
 }  // namespace
 
 RuleEntry make_bypass_rule() {
@@ -265,17 +256,30 @@ void ConnectionPinner::apply_change(bool is_ipv4, const GatewaySlots& slots, boo
   const GatewaySlots previous = state_ ? state_->at(is_ipv4 ? 1 : 0) : slots;
   for (const std::uint32_t lease : previous.ipv4_addresses) {
     if (lease != 0 && std::ranges::count(slots.ipv4_addresses, lease) == 0)
-      remove_lease_connections(lease, false);
+      queued_removals_.emplace_back([lease] { remove_lease_connections(lease, false); });
   }
   std::optional<Retention>& retention = retentions_.at(is_ipv4 ? 1 : 0);
   const bool is_new_gateway = slots.slot != previous.slot;
   // What a previous daemon has not released stays. The new table's counters are 0.
-  if (slots.has_former_gateway &&
+  if (slots.has_former_gateway && !slots.is_drain_overdue &&
       (!state_ || (is_new_gateway ? slots.is_voluntary : retention.has_value()))) {
     retention = Retention{};
   } else if (std::exchange(retention, std::nullopt) || (is_new_gateway && had_table)) {
-    release_connections(is_ipv4, slots);
+    queue_release(is_ipv4, slots);
   }
+}
+
+void ConnectionPinner::queue_release(bool is_ipv4, const GatewaySlots& slots) {
+  const std::uint32_t former_slot = slots.slot ^ 1;
+  if (!is_ipv4) {
+    queued_removals_.emplace_back([former_slot] { remove_marked_ipv6_flows(get_packet_mark(former_slot)); });
+  } else if (const std::uint32_t lease = slots.ipv4_addresses.at(former_slot); lease != 0) {
+    queued_removals_.emplace_back([lease] { remove_lease_connections(lease, true); });
+  }
+}
+
+void ConnectionPinner::remove_connections() {
+  for (const auto& remove : std::exchange(queued_removals_, {})) remove();
 }
 
 void ConnectionPinner::poll_retention(Instant now, bool is_ipv4) {
@@ -287,7 +291,7 @@ void ConnectionPinner::poll_retention(Instant now, bool is_ipv4) {
   if (counts.received_count != retention->received_count) {
     retention = counts;
   } else if (now >= retention->release_time) {
-    release_connections(is_ipv4, state_->at(family));
+    queue_release(is_ipv4, state_->at(family));
     retention.reset();
   } else if (counts.sent_count >= retention->sent_count + kMinUnansweredCount) {
     retention->release_time = std::min(retention->release_time, now + kReleaseDelay);

@@ -8,7 +8,8 @@
 // TCP connections for the hop-by-hop route.
 //
 // Answered TCP connections stay while their gateway has a slot. The others can survive another public
-// address, so they are *released* to the present gateway if the former one has failed, or returns nothing.
+// address, so they are *released* to the present gateway if the former one has failed, returns nothing, or
+// has been draining for long.
 #pragma once
 
 #include <set>
@@ -35,6 +36,8 @@ struct GatewaySlots {
   std::array<std::uint32_t, 2> ipv4_addresses{};
   /// The former gateway worked when the client left it.
   bool is_voluntary = false;
+  /// See GatewayReview::is_former_drain_overdue.
+  bool is_drain_overdue = false;
 
   bool operator==(const GatewaySlots&) const = default;
 };
@@ -58,8 +61,12 @@ class ConnectionPinner {
 
   ConnectionPinner();
 
-  /// Also restores whatever another program has changed, and releases connections, so call it periodically.
+  /// Also restores whatever another program has changed, and finds the connections to release, so call it
+  /// periodically.
   void set_state(Instant now, const State& state, const Site& site);
+  /// Releases those. Each removal walks the kernel's whole hash table, so call it after the routes have
+  /// changed.
+  void remove_connections();
 
  private:
   /// The traffic of a former gateway whose connections are not released.
@@ -73,6 +80,7 @@ class ConnectionPinner {
   void replace_tables(const State& state, const Site& site);
   /// Without `had_table` no connection is recorded, which saves a walk of the kernel's hash table.
   void apply_change(bool is_ipv4, const GatewaySlots& slots, bool had_table);
+  void queue_release(bool is_ipv4, const GatewaySlots& slots);
   void poll_retention(Instant now, bool is_ipv4);
   void set_rules(bool is_ipv4, bool are_present);
 
@@ -84,6 +92,7 @@ class ConnectionPinner {
   std::optional<Site> site_;
   /// For each IP version.
   std::array<std::optional<Retention>, 2> retentions_;
+  std::vector<std::function<void()>> queued_removals_;
   /// For each IP version, whether the kernel may have the rules.
   std::array<bool, 2> has_rules_{};
 };
