@@ -27,6 +27,11 @@ void ClientTable::set_session(std::uint64_t client_id, bool is_ipv4, Session ses
   }
 }
 
+void ClientTable::remove_client(std::uint64_t client_id) {
+  if (!clients_.contains(client_id)) return;
+  for (const bool is_ipv4 : {false, true}) set_session(client_id, is_ipv4, {});
+}
+
 void ClientTable::remove_expired_sessions(Instant now) {
   while (!expiries_.empty() && std::get<Instant>(*expiries_.begin()) < now) {
     const auto [expiry, client_id, is_ipv4] = *expiries_.begin();

@@ -18,6 +18,7 @@ class ClientTable {
   using Sessions = std::array<Session, 2>;
 
   void record_request(std::uint64_t client_id, const SessionMessage& request, Instant expiry);
+  void remove_client(std::uint64_t client_id);
   void remove_expired_sessions(Instant now);
 
   /// Returns the number of clients that have selected this gateway for an IP version.

@@ -1,11 +1,23 @@
 #include "gateway/gateway_sessions.hpp"
 
+#include "node/trust_service.hpp"
+
 namespace vento {
 
 void GatewaySessions::set_config(SessionConfig config) {
   endpoint_.config = std::move(config);
   idle_versions_ = {};
+  apply_revocations();
+}
+
+void GatewaySessions::apply_revocations() {
+  const TrustStore& store = node_.get_trust_service().get_store();
+  trust_version_ = store.get_version();
+  std::vector<GatewayId>& ids = endpoint_.config.policy.revoked_ids;
+  ids.clear();
+  for (const NodeId id : store.get_revoked_ids()) ids.push_back(to_stable_id(id));
   server_.remove_denied_leases();
+  if (!ids.empty()) next_poll_ = {};
 }
 
 void GatewaySessions::receive_message(Instant now, StableId sender, ByteSpan payload) {
@@ -20,6 +32,7 @@ void GatewaySessions::receive_message(Instant now, StableId sender, ByteSpan pay
 }
 
 bool GatewaySessions::poll(Instant now, const InputReader& read_input) {
+  if (node_.get_trust_service().get_store().get_version() != trust_version_) apply_revocations();
   server_.poll(now);
   if (now < next_poll_) return false;
   next_poll_ = now + kSelectorPollInterval;

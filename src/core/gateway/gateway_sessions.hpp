@@ -40,10 +40,15 @@ class GatewaySessions {
   }
 
  private:
+  /// Refuses the revoked routers as gateways and as clients.
+  void apply_revocations();
+
   Node& node_;
   SessionEndpoint endpoint_;
   SessionServer server_;
   std::array<SessionClient, 2> clients_{SessionClient(endpoint_, false), SessionClient(endpoint_, true)};
+  /// TrustStore::get_version at the last apply_revocations.
+  std::uint64_t trust_version_ = 0;
   /// Zero if a poll is due even for idle clients.
   Instant next_poll_{};
   /// The origin of the hop-by-hop default route at the last poll.

@@ -39,6 +39,10 @@ void SessionServer::set_node_key(const NodeKey& node_key) {
 void SessionServer::remove_denied_leases() {
   for (const StableId id : endpoint_.config.denied_client_ids)
     endpoint_.output.has_changed_routes |= lease_table_.remove_lease(id);
+  for (const StableId id : endpoint_.config.policy.revoked_ids) {
+    endpoint_.output.has_changed_routes |= lease_table_.remove_lease(id);
+    client_table_.remove_client(id);
+  }
 }
 
 bool SessionServer::is_drained(Instant now) const {
@@ -53,7 +57,8 @@ bool SessionServer::is_full_for(StableId client_id, const SessionMessage& reques
 
 void SessionServer::answer_request(Instant now, StableId client_id, SessionMessage message) {
   const GatewayService& service = get_service(message.is_ipv4);
-  const bool is_denied = std::ranges::count(endpoint_.config.denied_client_ids, client_id) != 0;
+  const bool is_denied = std::ranges::count(endpoint_.config.denied_client_ids, client_id) != 0 ||
+                         std::ranges::binary_search(endpoint_.config.policy.revoked_ids, client_id);
   const Availability availability = is_denied ? Availability::kUnavailable : service.availability;
   if (availability == Availability::kUnknown) return;
   const bool is_full = availability == Availability::kAvailable && is_full_for(client_id, message);

@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include "address/ipv4.hpp"
+
 namespace vento {
 namespace {
 
@@ -146,6 +148,17 @@ GatewayId find_prefix_origin(const RouteScope& scope, const Ipv6Prefix& prefix) 
   const Route* route =
       kLocatorSpace.contains(prefix) ? nullptr : scope.find_route(make_gateway_route(prefix, 0).destination);
   return route == nullptr ? 0 : route->value & ~kNeedsLocatorBit;
+}
+
+bool is_gateway_route_allowed(const Route& route,
+                              const std::function<bool(GatewayId, const Ipv6Prefix&)>& allows_prefix) {
+  if (is_details_route(route))
+    return allows_prefix(route.value, {}) || allows_prefix(route.value, kIpv4Space);
+  if (is_offer(route))
+    return allows_prefix(route.value,
+                         route.destination.id < kOfferDestinationCount ? Ipv6Prefix{} : kIpv4Space);
+  const std::optional<Ipv6Prefix> prefix = parse_gateway_route(route);
+  return prefix && allows_prefix(route.value & ~kNeedsLocatorBit, *prefix);
 }
 
 bool is_gateway_route_accepted(const Route& route, const GatewayPolicy& policy) {

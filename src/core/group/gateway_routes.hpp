@@ -24,5 +24,9 @@ GatewayId find_prefix_origin(const RouteScope& scope, const Ipv6Prefix& prefix);
 /// `policy` applies to the routes that the node forwards by. Every offer passes, since the packets of a
 /// session follow the route to a locator.
 bool is_gateway_route_accepted(const Route& route, const GatewayPolicy& policy);
+/// Returns whether `allows_prefix` lets the origin of `route` announce its prefix. That of an offer is the
+/// default prefix of its IP version, and the details of an offer need either.
+bool is_gateway_route_allowed(const Route& route,
+                              const std::function<bool(GatewayId, const Ipv6Prefix&)>& allows_prefix);
 
 }  // namespace vento

@@ -42,6 +42,8 @@ enum class MessageType : std::uint8_t {
   kNodeReport,
   kNameAcknowledgment,
   kSplitNotice = 96,
+  /// Only between neighbors, and with its own priority.
+  kTrustUpdate = 112,
 };
 
 /// How a message travels, besides its path.

@@ -10,6 +10,8 @@ using link_detail::PacketFields;
 using link_detail::PacketType;
 using link_detail::Peer;
 using link_detail::PeerKey;
+using link_detail::Proof;
+using link_detail::Provenance;
 
 struct LinkLayer::State {
   link_detail::PeerContext context;
@@ -76,13 +78,61 @@ struct LinkLayer::State {
       }
     } else if (!is_authentic) {
       ++local.counters.bad_mac_count;
-      reject_peer(key, RejectionReason::kOtherKey);
-    } else if (fields->type != PacketType::kData && fields->handshake.group_sizes != local.group_sizes) {
-      reject_peer(key, RejectionReason::kOtherGroupSizes);
-    } else if (fields->handshake.incarnation != local.incarnation) {
+      reject_peer(key, fields->introduction.empty() ? RejectionReason::kOtherKey
+                                                    : RejectionReason::kOwnCertificateMissing);
+    } else if (is_compatible(key, *fields)) {
       return fields;
     }
     return std::nullopt;
+  }
+
+  bool is_compatible(const PeerKey& key, const PacketFields& fields) {
+    if (has_handshake_fields(fields.type) && fields.handshake.group_sizes != context.local.group_sizes) {
+      reject_peer(key, RejectionReason::kOtherGroupSizes);
+      return false;
+    }
+    return fields.handshake.incarnation != context.local.incarnation;
+  }
+
+  /// Requires a keyring. Sets the session ID of a compact packet.
+  Provenance check_provenance(const PeerKey& key, ByteSpan payload, PacketFields& fields) {
+    const auto peer = peers.find(key);
+    if (fields.type == PacketType::kCompact) {
+      fields.session_id = peer != peers.end() ? peer->second.get_inbound_session_id() : 0;
+      if (fields.session_id == 0) return {.proof = Proof::kNone};
+    }
+    return link_detail::check_provenance(
+        now, *context.local.keyring, context.local.authenticator, key,
+        peer != peers.end() ? peer->second.get_known_sender() : link_detail::KnownSender{}, payload, fields);
+  }
+
+  /// Like validate_packet, with a keyring. It also returns the packets without a proof that can lead to one.
+  std::optional<PacketFields> validate_certified_packet(const PeerKey& key, ByteSpan payload,
+                                                        Provenance& provenance) {
+    std::optional<PacketFields> fields = link_detail::decode_packet(payload);
+    if (!fields) {
+      ++context.local.counters.malformed_packet_count;
+      return std::nullopt;
+    }
+    provenance = check_provenance(key, payload, *fields);
+    if (provenance.proof == Proof::kNone) {
+      if (provenance.rejection || fields->type > PacketType::kChallenge)
+        ++context.local.counters.bad_mac_count;
+      if (provenance.rejection) reject_peer(key, *provenance.rejection);
+      if (provenance.rejection || (!context.local.has_certificate() && !provenance.credentials) ||
+          !can_add_stranger(key))
+        return std::nullopt;
+    }
+    return is_compatible(key, *fields) ? fields : std::nullopt;
+  }
+
+  /// Bounds the state that unauthenticated packets create, so that one interface cannot exclude the others.
+  bool can_add_stranger(const PeerKey& key) {
+    constexpr std::size_t kMaxStrangersPerInterface = 64;
+    if (peers.contains(key)) return true;
+    std::size_t count = 0;
+    visit_peers(key.first, [&](const Peer& peer) { count += peer.is_stranger() ? 1 : 0; });
+    return count < kMaxStrangersPerInterface;
   }
 
   void record_link_start() {
@@ -95,7 +145,13 @@ struct LinkLayer::State {
                        .handshake = context.local.make_handshake(now, interface),
                        .retry_interval = context.get_retry_interval(now)};
     interface.prepare_hello(now, context.random, hello.retry_interval, hello.handshake);
-    context.local.send_packet(interface, kLinkMulticastGroup, hello, packets);
+    link_detail::LocalEndpoint& local = context.local;
+    if (local.has_certificate()) {
+      local.send_introduction(interface, kLinkMulticastGroup, hello, packets,
+                              local.keyring->introduce_in_hello(), &local.keyring->get_hello_key());
+    } else {
+      local.send_packet(interface, kLinkMulticastGroup, hello, packets);
+    }
   }
 
   void erase_interface(InterfaceIndex index, bool is_failure) {
@@ -105,8 +161,18 @@ struct LinkLayer::State {
 };
 
 std::string_view get_reason_name(RejectionReason reason) {
-  constexpr std::array<std::string_view, 4> kNames{"other_key", "other_group_sizes", "other_version",
-                                                   "one_way"};
+  constexpr std::array kNames{"other_key",
+                              "other_group_sizes",
+                              "other_version",
+                              "one_way",
+                              "no_certificate",
+                              "bad_certificate",
+                              "foreign_certificate",
+                              "revoked",
+                              "own_certificate_missing",
+                              "own_certificate_bad",
+                              "own_certificate_foreign",
+                              "own_key_revoked"};
   return kNames.at(static_cast<std::size_t>(reason));
 }
 
@@ -155,20 +221,27 @@ bool LinkLayer::receive_packet(Instant now, InterfaceIndex index, const Ipv6Addr
   ++counters.received_packet_count;
   counters.received_byte_count += payload.size() + kPacketOverhead;
   const PeerKey key{index, source};
-  const std::optional<PacketFields> fields = state_->validate_packet(key, payload);
+  Provenance provenance;
+  const std::optional<PacketFields> fields = state_->context.local.keyring != nullptr
+                                                 ? state_->validate_certified_packet(key, payload, provenance)
+                                                 : state_->validate_packet(key, payload);
   if (!fields || (state_->peers.size() >= kMaxPeerCount && !state_->peers.contains(key))) return false;
   const auto [peer, is_new] = state_->peers.try_emplace(key, key, *interface, state_->context);
   if (is_new) state_->record_link_start();
   socket_delay = std::max(socket_delay, Duration::zero());
   state_->context.load_meter.record_delay(now, socket_delay);
   const std::int64_t highest_rate = interface->get_policy().highest_rate;
-  const bool is_useful = peer->second.receive_packet(now, now - socket_delay, *fields);
+  const bool is_useful = peer->second.receive_packet(now, now - socket_delay, *fields, provenance);
   // Otherwise a relay through the measured neighbor would be cheaper than the link to an unmeasured one.
   if (interface->get_policy().highest_rate != highest_rate) state_->refresh_peers(index);
   return is_useful;
 }
 
 bool LinkLayer::is_authentic(const PeerAddress& sender, ByteSpan payload) const {
+  if (state_->context.local.keyring != nullptr) {
+    std::optional<PacketFields> fields = link_detail::decode_packet(payload);
+    return fields && state_->check_provenance(sender, payload, *fields).proof != Proof::kNone;
+  }
   const link_detail::Authenticator& authenticator = state_->context.local.authenticator;
   if (authenticator.verify_packet(sender.second, payload)) return true;
   // The tag of a compact packet also covers the session ID.
@@ -207,14 +280,11 @@ std::vector<NeighborEntryChange> LinkLayer::take_neighbor_entry_changes() {
   auto& pending_changes = state_->context.entry_changes;
   std::vector<NeighborEntryChange> changes;
   if (pending_changes) {
-    for (const auto& [key, mac_address] : *pending_changes) {
-      changes.push_back({key.first, key.second, mac_address});
-    }
+    for (const auto& [key, change] : *pending_changes) changes.push_back(change);
   } else {
     for (const auto& [key, peer] : state_->peers) {
-      if (peer.get_neighbor_entry()) {
-        changes.push_back({key.first, key.second, peer.get_neighbor_entry()});
-      }
+      if (const NeighborEntryChange entry = peer.get_neighbor_entry(); entry.mac_address)
+        changes.push_back(entry);
     }
   }
   pending_changes.emplace();
@@ -360,6 +430,32 @@ void LinkLayer::postpone_suspicions(Instant end_time) {
 
 void LinkLayer::set_mesh_keys(const std::vector<MeshKey>& mesh_keys) {
   state_->context.local.authenticator = link_detail::Authenticator(mesh_keys);
+}
+
+void LinkLayer::apply_keyring(Instant now, Keyring& keyring) {
+  state_->now = now;
+  state_->context.local.keyring = &keyring;
+  for (auto& [key, peer] : state_->peers) peer.review_credentials(now);
+}
+
+Introduction LinkLayer::make_introduction(NeighborId neighbor) {
+  return state_->context.local.keyring->introduce_to_neighbor(
+      state_->context.neighbors.at(neighbor)->get_session_keys().credentials.admission);
+}
+
+bool LinkLayer::receive_introduction(NeighborId neighbor, const Introduction& introduction) {
+  return state_->context.neighbors.at(neighbor)->get_session_keys().receive_introduction(
+      state_->now, *state_->context.local.keyring, introduction);
+}
+
+NeighborCertification LinkLayer::get_certification(NeighborId neighbor) const {
+  const link_detail::SessionKeys& session = state_->context.neighbors.at(neighbor)->get_session_keys();
+  NeighborCertification certification{.fault = session.credentials.get_rejection_reason()};
+  if (session.state == link_detail::SessionKeys::State::kCertified) {
+    certification.public_key = session.credentials.admission.keys->public_key;
+    certification.authority = session.credentials.admission.keys->authority;
+  }
+  return certification;
 }
 
 Duration LinkLayer::get_retransmission_timeout(NeighborId neighbor) const {

@@ -9,6 +9,9 @@
 
 namespace vento {
 
+class Keyring;
+struct Introduction;
+
 /// The layer above. Its callbacks may call send_message, request_transmission, abort_adjacency and
 /// get_neighbor.
 class LinkListener {
@@ -43,7 +46,7 @@ class LinkLayer {
   /// Returns false if the packet was invalid, a duplicate, or a repetition in a handshake.
   bool receive_packet(Instant now, InterfaceIndex index, const Ipv6Address& source, ByteSpan payload,
                       Duration socket_delay = {});
-  /// Returns whether a mesh key authenticates `payload` from `sender`. It changes no state or counter.
+  /// Returns whether a key authenticates `payload` from `sender`. It changes no peer and no counter.
   [[nodiscard]] bool is_authentic(const PeerAddress& sender, ByteSpan payload) const;
   /// Runs expired timers and appends the packets to send.
   void poll(Instant now, std::vector<Packet>& packets);
@@ -108,6 +111,17 @@ class LinkLayer {
   /// Replaces LinkConfig::mesh_keys and keeps every adjacency. To rotate without a partition, complete each
   /// step on all nodes: {old, new}, then {new, old}, then {new}.
   void set_mesh_keys(const std::vector<MeshKey>& mesh_keys);
+  /// From now on, a neighbor needs a certificate that `keyring` accepts, or one of the mesh keys if there are
+  /// any. Ends the adjacencies that have neither. Call it again after each change of the keyring, its store
+  /// or the mesh keys.
+  void apply_keyring(Instant now, Keyring& keyring);
+  /// These two require apply_keyring and a `neighbor` that is up. The layer above carries introductions
+  /// between neighbors. They bring the ticket and the hello key, and change an adjacency from the mesh key to
+  /// pair keys.
+  Introduction make_introduction(NeighborId neighbor);
+  /// Returns true if `neighbor` needs a new introduction in return.
+  bool receive_introduction(NeighborId neighbor, const Introduction& introduction);
+  [[nodiscard]] NeighborCertification get_certification(NeighborId neighbor) const;
 
   /// Queues `message`. It arrives exactly once, or both ends see the adjacency go down.
   /// Returns false, and drops the message, if the queue is full or the neighbor is unknown.

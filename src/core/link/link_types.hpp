@@ -7,6 +7,7 @@
 #include <string_view>
 
 #include "address/prefix.hpp"
+#include "trust/statement.hpp"
 
 namespace vento {
 
@@ -34,7 +35,7 @@ enum class Priority : std::uint8_t { kControl, kRouting, kDirectory };
 inline constexpr std::size_t kPriorityCount = 3;
 
 struct LinkConfig {
-  /// The first key signs and every key verifies. Empty in an open mesh.
+  /// The first key signs and every key verifies. Empty in an open mesh, and in one with only certificates.
   std::vector<MeshKey> mesh_keys;
   /// Peers with other sizes never become neighbors.
   GroupSizes group_sizes = kDefaultGroupSizes;
@@ -132,6 +133,15 @@ struct Packet {
   Bytes payload;
 };
 
+/// Whether the node forwards the frames with the MAC address of a neighbor entry.
+enum class EntryTrust : std::uint8_t {
+  kTrusted,
+  /// The entry only serves a handshake, and leaves that as it is.
+  kUnproven,
+  /// The sender has been revoked, so its frames stop at once.
+  kExcluded,
+};
+
 /// A change to the kernel's neighbor cache. With permanent entries, unicast never waits for multicast
 /// neighbor discovery.
 struct NeighborEntryChange {
@@ -139,6 +149,7 @@ struct NeighborEntryChange {
   Ipv6Address address{};
   /// If set, create or replace a permanent entry. Otherwise remove the entry, which may already be gone.
   std::optional<MacAddress> mac_address;
+  EntryTrust trust = EntryTrust::kTrusted;
 };
 
 /// A failure of a link that small packets with control priority do not show.
@@ -150,6 +161,35 @@ enum class LinkDefect : std::uint8_t {
 /// A stub link connects a leaf to a hub. No route can avoid it, so user traffic does not make its probes more
 /// frequent, and the leaf sends them.
 enum class StubRole : std::uint8_t { kNone, kHub, kLeaf };
+
+enum class RejectionReason : std::uint8_t {
+  kOtherKey,
+  kOtherGroupSizes,
+  kOtherVersion,
+  kOneWay,
+  kNoCertificate,
+  /// This and the next two are in the order of CertificateFault.
+  kBadCertificate,
+  kForeignCertificate,
+  kRevoked,
+  /// The same four, for this node as the peer sees it.
+  kOwnCertificateMissing,
+  kOwnCertificateBad,
+  kOwnCertificateForeign,
+  kOwnKeyRevoked,
+};
+
+/// Returns a name such as "other_key".
+std::string_view get_reason_name(RejectionReason reason);
+
+/// What an adjacency has proved.
+struct NeighborCertification {
+  /// The neighbor's key and its authority. Unset while the adjacency relies on the mesh key.
+  std::optional<PublicKey> public_key;
+  PublicKey authority{};
+  /// Why one end does not accept a certificate of the other.
+  std::optional<RejectionReason> fault;
+};
 
 struct NeighborStatus {
   NeighborId id = 0;
@@ -191,11 +231,6 @@ struct NeighborStatus {
   [[nodiscard]] bool has_defect(LinkDefect defect) const { return std::ranges::count(defects, defect) > 0; }
   [[nodiscard]] PeerAddress get_peer_address() const { return {info.interface_index, info.address}; }
 };
-
-enum class RejectionReason : std::uint8_t { kOtherKey, kOtherGroupSizes, kOtherVersion, kOneWay };
-
-/// Returns "other_key", "other_group_sizes", "other_version" or "one_way".
-std::string_view get_reason_name(RejectionReason reason);
 
 /// A peer that was heard recently and cannot become a neighbor.
 struct RejectedPeer {

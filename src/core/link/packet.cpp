@@ -44,6 +44,7 @@ enum Field : std::uint8_t {
   kClosedSessionId = 33,
   kRetryInterval = 34,
   kMinProbeInterval = 35,
+  kIntroduction = 40,
 };
 
 constexpr std::uint64_t kProbeFlag = 1;
@@ -295,6 +296,9 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
       case as_fixed32(kEchoedTimestamp):
         handshake.echoed_timestamp = reader.get_fixed32();
         break;
+      case as_bytes(kIntroduction):
+        fields.introduction = read_bytes(reader);
+        break;
       default:
         reader.skip();
     }
@@ -357,6 +361,7 @@ Bytes encode_packet(const PacketFields& fields) {
     write_channel_header(writer, fields.channel);
   }
   write_channel_body(writer, fields.channel, is_compact);
+  if (!fields.introduction.empty()) write_bytes(writer, kIntroduction, fields.introduction);
   if (fields.channel.is_padded && buffer.size() + kPaddingOverhead < kMaxFieldsSize) {
     write_bytes(writer, kPadding, Bytes(kMaxFieldsSize - kPaddingOverhead - buffer.size()));
   }

@@ -142,6 +142,9 @@ struct PacketFields {
   ChannelFields channel;
   /// The sender is late, and asks for at least this interval between retries. Otherwise 0.
   Duration retry_interval{};
+  /// In a hello or challenge of a node with a certificate: an encoded Introduction, and then a tag as its
+  /// proof. It is the last field.
+  ByteSpan introduction;
 };
 
 /// Returns the bytes available to segments, with their overhead, whatever the values of the other fields.

@@ -67,25 +67,66 @@ void Peer::detach_interface(Instant now, bool is_failure) {
   update_deadline(now);
 }
 
-bool Peer::receive_packet(Instant now, Instant arrived_at, const PacketFields& fields) {
+bool Peer::receive_packet(Instant now, Instant arrived_at, const PacketFields& fields,
+                          const Provenance& provenance) {
   // A restart is no fault of the link. The new daemon already forwards over it by its inherited routes.
   if (has_handshake_fields(fields.type) && fields.handshake.incarnation != closed_incarnation_) {
     damper_.release_peer();
   }
   if (now < damper_.get_release_time()) return false;
-  remote_pace_.record_packet(now, fields.retry_interval);
-  interface_->record_retry_interval(now, fields.retry_interval);
-  const bool is_new = fields.type == PacketType::kHello ? receive_hello(now, arrived_at, fields.handshake)
-                      : fields.type == PacketType::kChallenge
-                          ? receive_challenge(now, arrived_at, fields)
-                          : receive_channel_packet(now, arrived_at, fields);
+  if (provenance.fits_session || !session_) {
+    remote_pace_.record_packet(now, fields.retry_interval);
+    interface_->record_retry_interval(now, fields.retry_interval);
+  }
+  // Two ends that refuse each other must not answer each challenge with another.
+  const bool is_refused_again = provenance.credentials && provenance.proof == Proof::kNone && attempt_ &&
+                                credentials_.get_rejection_reason() &&
+                                provenance.credentials->get_rejection_reason();
+  const Instant challenge_at = is_refused_again ? attempt_->challenge_at : Instant{};
+  if (provenance.credentials) {
+    credentials_.admission = provenance.credentials->admission;
+    if (fields.type != PacketType::kHello || provenance.credentials->refusal != CertificateFault::kNone)
+      credentials_.refusal = provenance.credentials->refusal;
+  }
+  const bool is_new =
+      fields.type == PacketType::kHello ? receive_hello(now, arrived_at, fields.handshake, provenance.proof)
+      : fields.type == PacketType::kChallenge ? receive_challenge(now, arrived_at, fields, provenance.proof)
+                                              : receive_channel_packet(now, arrived_at, fields, provenance);
+  if (is_refused_again) attempt_->challenge_at = challenge_at;
   refresh_state(now);
   return is_new;
 }
 
-bool Peer::receive_hello(Instant now, Instant arrived_at, const HandshakeFields& hello) {
+void Peer::review_credentials(Instant now) {
+  const Keyring& keyring = *context_.local.keyring;
+  const auto review_admission = [&](Admission& admission) {
+    if (!admission.keys || keyring.check_keys(*admission.keys) != CertificateFault::kNone)
+      admission = keyring.find_admission(admission.key_id);
+  };
+  if (session_) {
+    SessionKeys& keys = session_->keys;
+    const auto reason =
+        keys.check_keys(keyring, context_.local.authenticator.has_mesh_key(), session_->info.node_id);
+    if (reason) {
+      close_session(now, false);
+      start_attempt(now, kAttemptLifetime);
+      context_.rejections.add_peer({key_.first, key_.second, *reason, now});
+      if (credentials_.admission.key_id == 0) credentials_.admission.key_id = closed_node_id_;
+    } else if (keys.state == SessionKeys::State::kMeshKey && keys.credentials.admission.keys) {
+      review_admission(keys.credentials.admission);
+    }
+  }
+  review_admission(credentials_.admission);
+  credentials_.refusal = CertificateFault::kNone;
+  if (attempt_) attempt_->challenge_at = std::min(attempt_->challenge_at, now);
+  set_neighbor_entry(neighbor_entry_.value_or(MacAddress{}));
+  update_deadline(now);
+}
+
+bool Peer::receive_hello(Instant now, Instant arrived_at, const HandshakeFields& hello, Proof proof) {
   const bool matches_session = session_ && hello.incarnation == session_->info.incarnation &&
                                hello.interface_generation == session_->interface_generation;
+  if (proof == Proof::kNone) return !matches_session && challenge_sender(now, arrived_at, hello);
   if (matches_session && !session_->hello_filter.accept_hello(now, hello)) return false;
   const auto index = static_cast<std::uint8_t>(hello.hello_index);
   consecutive_hello_count_ = index == next_hello_index_ ? consecutive_hello_count_ + 1 : 1;
@@ -108,35 +149,40 @@ void Peer::receive_beacon(Instant now, const HandshakeFields& hello) {
   session_->channel.get_liveness().record_beacon(now, hello.beacon_interval);
 }
 
-bool Peer::receive_challenge(Instant now, Instant arrived_at, const PacketFields& fields) {
+bool Peer::receive_challenge(Instant now, Instant arrived_at, const PacketFields& fields, Proof proof) {
   // Either the challenge that opened this session, or the answer to a replay by a peer that has the session.
   if (session_ && (fields.handshake.token == session_->tokens.remote ||
                    fields.session_id == session_->tokens.get_inbound_session_id())) {
     return false;
   }
+  if (proof == Proof::kNone) return challenge_sender(now, arrived_at, fields.handshake);
   if (session_ && fields.handshake.closed_session_id == session_->tokens.get_inbound_session_id())
     session_->channel.get_liveness().record_remote_close();
   if (!is_fresh_echo(arrived_at, fields.handshake.echoed_token))
     return challenge_sender(now, arrived_at, fields.handshake);
-  open_session(now, arrived_at, fields.handshake);
+  open_session(now, arrived_at, fields.handshake, proof);
   return true;
 }
 
-bool Peer::receive_channel_packet(Instant now, Instant arrived_at, const PacketFields& fields) {
+bool Peer::receive_channel_packet(Instant now, Instant arrived_at, const PacketFields& fields,
+                                  const Provenance& provenance) {
   const HandshakeFields& handshake = fields.handshake;
   const bool is_accept = fields.type == PacketType::kAccept;
   const std::uint64_t session_id =
       is_accept ? derive_session_id(handshake.token, handshake.echoed_token) : fields.session_id;
-  if (is_accept && attempt_ && handshake.echoed_token == attempt_->tokens.local) {
-    open_session(now, arrived_at, handshake);
-  }
-  if (!session_ || session_id != session_->tokens.get_inbound_session_id()) {
+  const bool opens_session = is_accept && provenance.proof != Proof::kNone && attempt_ &&
+                             handshake.echoed_token == attempt_->tokens.local;
+  if (opens_session) open_session(now, arrived_at, handshake, provenance.proof);
+  if (!session_ || !(opens_session || provenance.fits_session) ||
+      session_id != session_->tokens.get_inbound_session_id()) {
     // Either a replay, or the peer still has a session that this end lost.
     ++context_.local.counters.replayed_packet_count;
     start_attempt(now, session_ ? kReplacementLifetime : kAttemptLifetime);
     return false;
   }
   update_retry_pace(now);
+  // The proof precedes the messages, one of which could otherwise replace the keys that it proves.
+  if (provenance.proof == Proof::kCertifiedKey) session_->keys.state = SessionKeys::State::kCertified;
   if (!session_->channel.receive_packet(now, arrived_at, fields.channel)) return false;
   session_->has_defect_report = fields.channel.has_defect_report;
   session_->remote_stub_role = fields.channel.stub_role;
@@ -169,8 +215,9 @@ bool Peer::challenge_sender(Instant now, Instant arrived_at, const HandshakeFiel
     attempt_->started_at = now;
   }
   attempt_->last_heard_at = now;
-  if (!session_ && now - attempt_->first_heard_at >= kOneWayTimeout) {
-    context_.rejections.add_peer({key_.first, key_.second, RejectionReason::kOneWay, now});
+  const std::optional<RejectionReason> reason = credentials_.get_rejection_reason();
+  if (!session_ && (reason || now - attempt_->first_heard_at >= kOneWayTimeout)) {
+    context_.rejections.add_peer({key_.first, key_.second, reason.value_or(RejectionReason::kOneWay), now});
   }
   return is_first;
 }
@@ -207,7 +254,9 @@ bool Peer::is_fresh_echo(Instant arrived_at, std::uint64_t echoed_token) const {
          (!session_ && interface_->is_fresh_hello_token(arrived_at, echoed_token, session_closed_at_));
 }
 
-void Peer::open_session(Instant now, Instant arrived_at, const HandshakeFields& handshake) {
+void Peer::open_session(Instant now, Instant arrived_at, const HandshakeFields& handshake, Proof proof) {
+  const SessionKeys keys{credentials_, proof == Proof::kCertifiedKey ? SessionKeys::State::kCertified
+                                                                     : SessionKeys::State::kMeshKey};
   Tokens tokens{.local = attempt_ ? attempt_->tokens.local : context_.random.draw_id()};
   tokens.record_remote(arrived_at, handshake);
   attempt_.reset();
@@ -232,6 +281,8 @@ void Peer::open_session(Instant now, Instant arrived_at, const HandshakeFields& 
                           .round_trip_time = round_trip,
                           .mac_address = handshake.mac_address};
   session_ = std::make_unique<Session>(now, neighbor, tokens, info, interface_->get_policy(), context_);
+  session_->keys = keys;
+  credentials_ = keys.credentials;
   session_->channel.get_liveness().set_max_stall_time(context_.max_stall_time);
   update_retry_pace(now);
   session_->channel.resume_pacer(now, pacer_full_time_);
@@ -280,6 +331,8 @@ void Peer::close_session(Instant now, bool is_failure) {
   record_neighbor_change();
   had_defect_report_ = session_->has_defect_report;
   pacer_full_time_ = session_->channel.get_pacer_full_time();
+  closed_keys_ = session_->keys;
+  credentials_ = closed_keys_.credentials;
   closed_node_id_ = session_->info.node_id;
   closed_incarnation_ = session_->info.incarnation;
   closed_session_id_ = session_->tokens.get_outbound_session_id();
@@ -359,8 +412,18 @@ void Peer::send_challenge(Instant now, std::vector<Packet>& packets) {
                       .retry_interval = context_.get_retry_interval(now)};
   // A peer that is heard also gets an echo, which replaces its session.
   if (!session_ && attempt_->tokens.remote == 0) fields.handshake.closed_session_id = closed_session_id_;
-  context_.local.send_packet(*interface_, attempt_->uses_multicast ? kLinkMulticastGroup : key_.second,
-                             fields, packets);
+  const Admission& admission = credentials_.admission;
+  // With the mesh key, an echo would open a session at the revoked end.
+  if (admission.fault == CertificateFault::kRevoked || credentials_.refusal == CertificateFault::kRevoked)
+    fields.handshake.echoed_token = 0;
+  const Ipv6Address& destination = attempt_->uses_multicast ? kLinkMulticastGroup : key_.second;
+  if (context_.local.has_certificate()) {
+    context_.local.send_introduction(*interface_, destination, fields, packets,
+                                     context_.local.keyring->introduce_in_challenge(admission),
+                                     admission.keys ? &admission.keys->send_key : nullptr);
+  } else {
+    context_.local.send_packet(*interface_, destination, fields, packets);
+  }
   const Duration elapsed = now - attempt_->started_at;
   attempt_->challenged_at = now;
   attempt_->challenge_at =
@@ -388,7 +451,8 @@ void Peer::send_channel_packets(Instant now, std::vector<Packet>& packets) {
           !fields.channel.is_padded && channel.get_liveness().get_retry_count() % 4 == 2) {
         fields.type = PacketType::kData;
       }
-      const std::size_t size = context_.local.send_packet(*interface_, key_.second, fields, packets);
+      const std::size_t size = context_.local.send_packet(*interface_, key_.second, fields, packets,
+                                                          session_->keys.get_send_key());
       channel.record_transmission(now, fields.channel, size);
     }
   }
@@ -500,12 +564,23 @@ void Peer::update_deadline(Instant now) {
   timer_.set_deadline(std::max(deadline, now));
 }
 
+EntryTrust Peer::get_entry_trust(const MacAddress& mac_address) const {
+  const Keyring* keyring = context_.local.keyring;
+  if (keyring == nullptr || session_) return EntryTrust::kTrusted;
+  if (credentials_.admission.fault == CertificateFault::kRevoked) return EntryTrust::kExcluded;
+  if (is_stranger() || mac_address != proven_mac_address_) return EntryTrust::kUnproven;
+  return closed_keys_.check_keys(*keyring, context_.local.authenticator.has_mesh_key(), closed_node_id_)
+             ? EntryTrust::kExcluded
+             : EntryTrust::kTrusted;
+}
+
 void Peer::set_neighbor_entry(const MacAddress& mac_address) {
   const auto entry = mac_address != MacAddress{} ? std::optional(mac_address) : std::nullopt;
-  if (entry != neighbor_entry_ && context_.entry_changes) {
-    (*context_.entry_changes)[key_] = entry;
-  }
+  const EntryTrust trust = get_entry_trust(mac_address);
+  const bool is_changed = entry != neighbor_entry_ || (entry && trust != entry_trust_);
   neighbor_entry_ = entry;
+  entry_trust_ = trust;
+  if (is_changed && context_.entry_changes) (*context_.entry_changes)[key_] = get_neighbor_entry();
 }
 
 NeighborStatus Peer::get_status(Instant now) const {

@@ -12,6 +12,7 @@
 #include "link/flap_damper.hpp"
 #include "link/hello_filter.hpp"
 #include "link/local_endpoint.hpp"
+#include "link/provenance.hpp"
 #include "link/rejection_list.hpp"
 
 namespace vento::link_detail {
@@ -38,7 +39,7 @@ struct PeerContext {
   std::unordered_map<NeighborId, Peer*> neighbors;
   NeighborId last_neighbor_id = 0;
   /// Unset until the host first asks for neighbor entries.
-  std::optional<std::map<PeerKey, std::optional<MacAddress>>> entry_changes;
+  std::optional<std::map<PeerKey, NeighborEntryChange>> entry_changes;
   /// See LinkLayer::take_changed_neighbors. Unset until its first call.
   std::optional<std::set<PeerKey>> changed_neighbors;
   LoadMeter load_meter;
@@ -66,8 +67,11 @@ class Peer {
   void attach_interface(Instant now, Interface& interface);
   /// Ends the session before the interface is destroyed. `is_failure` counts it for flap damping.
   void detach_interface(Instant now, bool is_failure);
-  /// `fields` is authentic, and the interface is attached. See LinkLayer::receive_packet for the result.
-  bool receive_packet(Instant now, Instant arrived_at, const PacketFields& fields);
+  /// The interface is attached. See LinkLayer::receive_packet for the result.
+  bool receive_packet(Instant now, Instant arrived_at, const PacketFields& fields,
+                      const Provenance& provenance);
+  /// See LinkLayer::apply_keyring.
+  void review_credentials(Instant now);
   /// Appends the packets that are due. Returns false if the peer has expired and must be destroyed.
   bool poll(Instant now, std::vector<Packet>& packets);
   /// Reports a changed cost and recomputes the deadline, after a change to the channel or the interface.
@@ -80,13 +84,21 @@ class Peer {
   void set_defect(Instant now, LinkDefect defect, bool is_present);
 
   [[nodiscard]] const PeerKey& get_key() const { return key_; }
-  [[nodiscard]] const std::optional<MacAddress>& get_neighbor_entry() const { return neighbor_entry_; }
+  [[nodiscard]] NeighborEntryChange get_neighbor_entry() const {
+    return {key_.first, key_.second, neighbor_entry_, entry_trust_};
+  }
+  [[nodiscard]] KnownSender get_known_sender() const {
+    return {session_ ? &session_->keys : nullptr, credentials_.admission.keys.get()};
+  }
+  /// Returns whether the address has never had a session.
+  [[nodiscard]] bool is_stranger() const { return !session_ && closed_incarnation_ == 0; }
   /// Returns 0 if there is no session.
   [[nodiscard]] std::uint64_t get_inbound_session_id() const {
     return session_ ? session_->tokens.get_inbound_session_id() : 0;
   }
   [[nodiscard]] bool has_session() const { return session_ != nullptr; }
-  /// These three require a session.
+  /// These four require a session.
+  SessionKeys& get_session_keys() { return session_->keys; }
   Channel& get_channel() { return session_->channel; }
   [[nodiscard]] const NeighborInfo& get_info() const { return session_->info; }
   [[nodiscard]] NeighborStatus get_status(Instant now) const;
@@ -132,6 +144,7 @@ class Peer {
     NeighborId id;
     std::uint32_t interface_generation = 0;
     Tokens tokens;
+    SessionKeys keys;
     NeighborInfo info;
     Instant established_at;
     HelloFilter hello_filter;
@@ -148,10 +161,11 @@ class Peer {
     bool is_closing = false;
   };
 
-  bool receive_hello(Instant now, Instant arrived_at, const HandshakeFields& hello);
+  bool receive_hello(Instant now, Instant arrived_at, const HandshakeFields& hello, Proof proof);
   void receive_beacon(Instant now, const HandshakeFields& hello);
-  bool receive_challenge(Instant now, Instant arrived_at, const PacketFields& fields);
-  bool receive_channel_packet(Instant now, Instant arrived_at, const PacketFields& fields);
+  bool receive_challenge(Instant now, Instant arrived_at, const PacketFields& fields, Proof proof);
+  bool receive_channel_packet(Instant now, Instant arrived_at, const PacketFields& fields,
+                              const Provenance& provenance);
   /// Answers a packet that does not prove its freshness. Returns true if it is the first of the attempt.
   bool challenge_sender(Instant now, Instant arrived_at, const HandshakeFields& handshake);
   /// Whether the attempt is unanswered, and the node has restarted with another address on the same slow
@@ -162,7 +176,7 @@ class Peer {
   /// Starts or extends the attempt, and schedules a challenge as early as the rate limit allows.
   void start_attempt(Instant now, Duration lifetime);
   [[nodiscard]] bool is_fresh_echo(Instant arrived_at, std::uint64_t echoed_token) const;
-  void open_session(Instant now, Instant arrived_at, const HandshakeFields& handshake);
+  void open_session(Instant now, Instant arrived_at, const HandshakeFields& handshake, Proof proof);
   /// Checks the sessions that this neighbor had at another address before a reboot.
   void probe_former_sessions(Instant now);
   void close_session(Instant now, bool is_failure);
@@ -180,6 +194,7 @@ class Peer {
   [[nodiscard]] bool reports_defect(Instant now) const {
     return !defects_.empty() || now < defect_report_end_;
   }
+  [[nodiscard]] EntryTrust get_entry_trust(const MacAddress& mac_address) const;
   /// An all-zero `mac_address` removes the entry.
   void set_neighbor_entry(const MacAddress& mac_address);
 
@@ -190,6 +205,10 @@ class Peer {
   DeadlineQueue<Peer>::Timer timer_;
   std::unique_ptr<Session> session_;
   std::unique_ptr<Attempt> attempt_;
+  /// What the latest handshake packet has said, which may be forged. Challenges follow it.
+  Credentials credentials_;
+  /// Those of the latest session that has ended.
+  SessionKeys closed_keys_;
   FlapDamper damper_;
   RemotePace remote_pace_;
   /// They outlast a session, so that a restarted neighbor learns of them with its first routes.
@@ -205,6 +224,7 @@ class Peer {
   Instant session_closed_at_ = Instant::min();
   Instant pacer_full_time_ = Instant::min();
   std::optional<MacAddress> neighbor_entry_;
+  EntryTrust entry_trust_ = EntryTrust::kTrusted;
   /// That of the latest session.
   MacAddress proven_mac_address_{};
   std::uint8_t next_hello_index_ = 0;

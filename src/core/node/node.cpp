@@ -14,6 +14,7 @@
 #include "names/name_service.hpp"
 #include "node/bootstrap.hpp"
 #include "node/status_builder.hpp"
+#include "node/trust_service.hpp"
 #include "topology/path_tracer.hpp"
 #include "topology/topology_collector.hpp"
 
@@ -80,6 +81,7 @@ class Node::Components final : public LinkListener {
     begin_link_event();
     gossip.add_neighbor(neighbor);
     relay.add_neighbor(neighbor);
+    trust.add_neighbor(neighbor);
     if (names) names->add_neighbor(neighbor);
   }
 
@@ -92,6 +94,7 @@ class Node::Components final : public LinkListener {
     split_reporter.record_loss(neighbor, links.get_neighbor(neighbor).node_id);
     gossip.remove_neighbor(neighbor);
     relay.remove_neighbor(neighbor);
+    trust.remove_neighbor(neighbor);
   }
 
   void handle_cost_change(NeighborId neighbor) override {
@@ -119,6 +122,12 @@ class Node::Components final : public LinkListener {
     const std::string name = names ? names->get_neighbor_name(neighbor) : "";
     return fmt::format("{} on interface {}, node {:016x}{}", format_address(info.address),
                        info.interface_index, info.node_id, name.empty() ? "" : " (" + name + ")");
+  }
+
+  void refresh_gateway_filter() {
+    groups.get_global_routes().set_gateway_filter([this](const Route& route) {
+      return is_gateway_route_accepted(route, gateway_policy) && trust.is_route_allowed(route);
+    });
   }
 
   void begin_link_event() {
@@ -206,6 +215,8 @@ class Node::Components final : public LinkListener {
   Gossip gossip{context, daemon, links, groups};
   DampingOverride damping_override{context, links, groups};
   Relay relay{context, links, groups};
+  GatewayPolicy gateway_policy;
+  TrustService trust{context, links, relay, groups.get_global_routes(), [this] { refresh_gateway_filter(); }};
   HeldLocators held_locators{context, groups};
   Services services{context, daemon, groups, gossip.get_waves(), relay, held_locators};
   SurveyResponder survey_responder{services};
@@ -243,6 +254,8 @@ LinkLayer& Node::get_link_layer() { return components_->links; }
 
 Directory& Node::get_directory() { return *components_->directory; }
 
+TrustService& Node::get_trust_service() { return components_->trust; }
+
 NameService& Node::get_name_service() { return *components_->names; }
 
 PathTracer& Node::get_path_tracer() { return *components_->path_tracer; }
@@ -262,6 +275,7 @@ Output Node::poll(Instant now) {
   }
   components_->has_new_message = false;
   components_->held_locators.complete_removals();
+  if (now >= components_->trust.get_next_deadline()) components_->trust.poll();
   Output output;
   int pass_count = 0;
   for (; pass_count < kMaxPassesPerPoll && context.begin_pass(); ++pass_count) components_->run_pass();
@@ -279,7 +293,7 @@ Output Node::poll(Instant now) {
 bool Node::try_poll_links(Instant now, std::vector<Packet>& packets) {
   Components& parts = *components_;
   if (parts.has_new_message || now >= parts.context.get_next_pass() ||
-      now - kMinStallTime > parts.expected_poll_time ||
+      now >= parts.trust.get_next_deadline() || now - kMinStallTime > parts.expected_poll_time ||
       (parts.directory && now >= parts.directory->get_next_deadline()))
     return false;
   parts.context.now = now;
@@ -291,6 +305,7 @@ bool Node::try_poll_links(Instant now, std::vector<Packet>& packets) {
 Instant Node::get_next_deadline() const {
   const Components& parts = *components_;
   return std::min({parts.context.get_next_pass(), parts.links.get_next_deadline(),
+                   parts.trust.get_next_deadline(),
                    parts.directory ? parts.directory->get_next_deadline() : kNever});
 }
 
@@ -317,8 +332,8 @@ std::uint64_t Node::get_gateway_version() const {
 }
 
 void Node::set_gateway_policy(GatewayPolicy policy) {
-  components_->groups.get_global_routes().set_gateway_filter(
-      [policy = std::move(policy)](const Route& route) { return is_gateway_route_accepted(route, policy); });
+  components_->gateway_policy = std::move(policy);
+  components_->refresh_gateway_filter();
 }
 
 void Node::begin_shutdown() {

@@ -21,6 +21,7 @@ struct HostReport;
 class NameService;
 class PathTracer;
 class TopologyCollector;
+class TrustService;
 
 struct NodeConfig {
   LinkConfig link;
@@ -65,6 +66,7 @@ class Node {
   ~Node();
 
   LinkLayer& get_link_layer();
+  TrustService& get_trust_service();
   /// These require NodeConfig::node_key.
   Directory& get_directory();
   NameService& get_name_service();

@@ -10,6 +10,7 @@
 #include "placement/slot_table.hpp"
 #include "topology/node_reporter.hpp"
 #include "topology/path_tracer.hpp"
+#include "trust/trust_exchange.hpp"
 #include "wire/test_schema.hpp"
 
 namespace vento {
@@ -22,7 +23,7 @@ TEST_F(WireSchemaTest, DeclaresExactlyTheMessagesOfTheCodec) {
               ReservationRequest, ReservationReply, Probe, ProbeReply, SiblingRequest, SiblingReply,
               LossNotice, DelayNotice, Search, Publication, RelayedDatagram, LookupBatch, NameRecord,
               NameAcknowledgment, NameRequest, NameSearch, NameReply, NeighborName, TraceRequest, TraceReply,
-              ReportRequest, NodeReport, SplitNotice>();
+              ReportRequest, NodeReport, SplitNotice, TrustUpdate>();
   // The next test checks the first, and src/linux/gateway the second.
   EXPECT_EQ(list_unchecked_messages(), (Names{"GatewayReport", "LinkPacket", "SessionMessage"}));
 }
@@ -36,6 +37,7 @@ TEST_F(WireSchemaTest, DeclaresEachFieldOfALinkPacket) {
       1;
   handshake.beacon_interval = fields.retry_interval = 1s;
   handshake.clock += 1s;
+  fields.introduction = data;
   auto& channel = fields.channel;
   channel.number = channel.largest_received = channel.missing_mask = 2;
   channel.ack_delay = channel.busy_interval = 1ms;

@@ -39,7 +39,17 @@ void Keyring::set_node_key(const NodeKey& node_key) {
   peers_.clear();
 }
 
-void Keyring::replace_hello_key() { fill_randomly(random_, hello_key_); }
+void Keyring::replace_hello_key() {
+  fill_randomly(random_, hello_key_);
+  hello_key_holders_.clear();
+}
+
+bool Keyring::replace_exposed_hello_key() {
+  if (std::ranges::none_of(hello_key_holders_, [this](NodeId id) { return store_.is_revoked(id); }))
+    return false;
+  replace_hello_key();
+  return true;
+}
 
 RateLimiter& Keyring::get_failure_limiter(InterfaceIndex interface) {
   return failure_limiters_.try_emplace(interface, kFailedCheckInterval, kFailedCheckBurstSize).first->second;
@@ -166,6 +176,7 @@ Introduction Keyring::introduce_to_neighbor(const Admission& receiver) {
   introduction.ticket.resize(kTicketSize);
   crypto_secretbox_easy(introduction.ticket.data(), keys.secret.data(), keys.secret.size(),
                         keys.certificate_hash.data(), ticket_key_.data());
+  hello_key_holders_.insert(keys.key_id);
   Bytes& sealed = introduction.sealed_hello_key;
   sealed.resize(kSealedKeySize);
   fill_randomly(random_, {sealed.data(), kNonceSize});

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "base/random.hpp"
 #include "base/rate_limiter.hpp"
@@ -76,6 +77,8 @@ class Keyring {
   void set_certificate(Bytes certificate) { certificate_ = std::move(certificate); }
   /// Makes the hello key that former neighbors know useless.
   void replace_hello_key();
+  /// Does that if a revoked router may know the key, and then returns true.
+  bool replace_exposed_hello_key();
 
   /// Checks the certificate of `introduction`. That takes no public-key operation if this daemon has accepted
   /// it before, or the ticket is one that this router has issued for it. The `interface` of a stranger
@@ -125,6 +128,8 @@ class Keyring {
   PairKeys::Secret exchange_secret_key_{};
   PairKeys::Secret ticket_key_{};
   TagKey hello_key_{};
+  /// The routers that have got `hello_key_`. Only an authority can make it grow.
+  std::set<NodeId> hello_key_holders_;
   Bytes certificate_;
   std::map<NodeId, CachedPeer> peers_;
   /// The latest certificates with a wrong signature, so that a misconfigured neighbor costs one verification.

@@ -31,16 +31,10 @@ inline Bytes certify_router(std::uint64_t number, std::vector<Ipv6Prefix> prefix
       .bytes;
 }
 
-inline std::vector<Statement> list_statements(const TrustStore& store) {
-  std::vector<Statement> statements;
-  for (const auto& [id, statement] : store.get_statements()) statements.push_back(statement);
-  return statements;
-}
-
 /// Does what `ventoctl revoke` does.
 inline void revoke_ids(TrustStore& store, std::vector<NodeId> ids,
                        const Authority& authority = get_authority()) {
-  for (const Statement& list : authority.sign_revocations(std::move(ids), list_statements(store)))
+  for (const Statement& list : authority.sign_revocations(std::move(ids), store.list_statements()))
     store.add_statement(list.bytes);
 }
 

@@ -104,6 +104,12 @@ void TrustStore::record_change() {
   if (observer_) observer_();
 }
 
+std::vector<Statement> TrustStore::list_statements() const {
+  std::vector<Statement> statements;
+  for (const auto& [id, statement] : statements_) statements.push_back(statement);
+  return statements;
+}
+
 bool TrustStore::is_trusted(const PublicKey& authority) const {
   return std::ranges::count(authorities_, authority) != 0;
 }

@@ -59,6 +59,7 @@ class TrustStore {
   [[nodiscard]] std::uint64_t get_digest() const { return digest_; }
   /// Includes those of other authorities.
   [[nodiscard]] const std::map<StatementId, Statement>& get_statements() const { return statements_; }
+  [[nodiscard]] std::vector<Statement> list_statements() const;
   /// Changes with the authorities and the statements.
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
 

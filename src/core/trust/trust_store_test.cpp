@@ -69,7 +69,7 @@ TEST(TrustStore, AThousandSingleRevocationsMakeSixteenLists) {
   for (NodeId id = 1; id <= 1000; ++id) revoke_ids(store, {id});
   EXPECT_EQ(store.get_revoked_ids().size(), 1000);
   EXPECT_EQ(store.get_inventory().size(), 16);
-  EXPECT_TRUE(get_authority().sign_revocations({500}, list_statements(store)).empty());
+  EXPECT_TRUE(get_authority().sign_revocations({500}, store.list_statements()).empty());
 }
 
 TEST(TrustStore, ConcurrentListsBothCountUntilTheNextOneReplacesThem) {

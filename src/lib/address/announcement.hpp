@@ -82,6 +82,8 @@ struct GatewayPolicy {
   /// The default prefix accepts only itself, and any other also the prefixes inside it.
   std::vector<Ipv6Prefix> prefixes;
   std::vector<GatewayId> gateway_ids;
+  /// In ascending order. They are refused whatever `gateway_ids` has.
+  std::vector<GatewayId> revoked_ids;
 
   [[nodiscard]] bool accepts_prefix(const Ipv6Prefix& prefix) const {
     return prefixes.empty() || std::ranges::any_of(prefixes, [&](const Ipv6Prefix& accepted) {
@@ -89,7 +91,8 @@ struct GatewayPolicy {
            });
   }
   [[nodiscard]] bool accepts_gateway(GatewayId id) const {
-    return gateway_ids.empty() || std::ranges::find(gateway_ids, id) != gateway_ids.end();
+    return (gateway_ids.empty() || std::ranges::find(gateway_ids, id) != gateway_ids.end()) &&
+           !std::ranges::binary_search(revoked_ids, id);
   }
   bool operator==(const GatewayPolicy&) const = default;
 };

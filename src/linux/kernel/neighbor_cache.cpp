@@ -27,21 +27,25 @@ void KernelNeighborCache::adopt_entries(Instant removal_time) {
 std::vector<std::pair<InterfaceIndex, MacAddress>> KernelNeighborCache::list_mac_addresses() const {
   std::vector<std::pair<InterfaceIndex, MacAddress>> addresses;
   addresses.reserve(entries_.size() + former_entries_.size());
-  for (const auto& [key, mac_address] : entries_) addresses.emplace_back(key.first, mac_address);
+  for (const auto& [key, mac_address] : entries_) {
+    if (!untrusted_keys_.contains(key)) addresses.emplace_back(key.first, mac_address);
+  }
   for (const auto& [key, entry] : former_entries_) addresses.emplace_back(key.first, entry.mac_address);
   return addresses;
 }
 
 void KernelNeighborCache::apply_changes(Instant now, const std::vector<NeighborEntryChange>& changes) {
   version_ += changes.size();
-  for (const auto& [index, address, mac_address] : changes) {
+  for (const auto& [index, address, mac_address, trust] : changes) {
+    const bool was_untrusted = untrusted_keys_.erase({index, address}) != 0;
     if (mac_address) {
       entries_[{index, address}] = *mac_address;
-      former_entries_.erase({index, address});
+      if (trust != EntryTrust::kTrusted) untrusted_keys_.emplace(index, address);
+      if (trust != EntryTrust::kUnproven) former_entries_.erase({index, address});
     } else {
       const auto entry = entries_.extract({index, address});
       if (!entry) continue;
-      if (former_entries_.size() < kMaxDelayedRemovals) {
+      if (former_entries_.size() < kMaxDelayedRemovals && !was_untrusted && trust != EntryTrust::kExcluded) {
         former_entries_[{index, address}] = {entry.mapped(), now + kEntryRemovalDelay};
         next_removal_time_ = std::min(next_removal_time_, now + kEntryRemovalDelay);
         continue;
@@ -57,10 +61,10 @@ void KernelNeighborCache::poll(Instant now) {
   if (now < next_removal_time_) return;
   next_removal_time_ = kNever;
   for (const auto& [key, entry] : former_entries_) {
-    if (entry.removal_time <= now) {
-      rtnetlink_.queue_change(Change::kRemove, NeighborEntry{key.first, key.second, std::nullopt});
-    } else {
+    if (entry.removal_time > now) {
       next_removal_time_ = std::min(next_removal_time_, entry.removal_time);
+    } else if (!entries_.contains(key)) {
+      rtnetlink_.queue_change(Change::kRemove, NeighborEntry{key.first, key.second, std::nullopt});
     }
   }
   version_ +=

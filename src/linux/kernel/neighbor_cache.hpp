@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "kernel/rtnetlink.hpp"
 
@@ -21,7 +22,7 @@ class KernelNeighborCache {
   /// Restores missing entries. `removes_unknown` also removes those that a previous daemon left.
   void reconcile_entries(bool removes_unknown);
 
-  /// Returns the interface and the MAC address of each entry, also of those whose removal is delayed.
+  /// Returns the interface and the MAC address of each trusted entry, also of those whose removal is delayed.
   [[nodiscard]] std::vector<std::pair<InterfaceIndex, MacAddress>> list_mac_addresses() const;
   /// Changes with the result of list_mac_addresses.
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
@@ -39,6 +40,8 @@ class KernelNeighborCache {
 
   Rtnetlink& rtnetlink_;
   std::map<EntryKey, MacAddress> entries_;
+  /// The keys of `entries_` without EntryTrust::kTrusted.
+  std::set<EntryKey> untrusted_keys_;
   /// The entries of former neighbors, which are not restored.
   std::map<EntryKey, FormerEntry> former_entries_;
   std::uint64_t version_ = 0;
