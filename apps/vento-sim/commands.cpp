@@ -20,6 +20,7 @@ void apply_overrides(const SettingOverrides& overrides, Settings& settings) {
   settings.max_activation_delay = overrides.max_activation_delay.value_or(settings.max_activation_delay);
   settings.settle_timeout = overrides.settle_timeout.value_or(settings.settle_timeout);
   settings.has_unlimited_cold_start |= overrides.has_unlimited_cold_start;
+  settings.has_certificates |= overrides.has_certificates;
   settings.configures_rates = overrides.configures_rates;
   settings.station_rate_error_percent = overrides.station_rate_error_percent;
   settings.thread_count = overrides.thread_count;

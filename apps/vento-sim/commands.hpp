@@ -15,6 +15,7 @@ struct SettingOverrides {
   std::optional<Duration> max_activation_delay;
   std::optional<Duration> settle_timeout;
   bool has_unlimited_cold_start = false;
+  bool has_certificates = false;
   bool configures_rates = false;
   std::optional<double> station_rate_error_percent;
   std::uint32_t thread_count = 1;

@@ -65,6 +65,8 @@ void add_setting_options(CLI::App& command, SettingOverrides& overrides) {
                      "Fail if the cold start takes longer (default 120)");
   command.add_flag("--unlimited-cold-start", overrides.has_unlimited_cold_start,
                    "Apply cpu_mips only from time 0");
+  command.add_flag("--certificates", overrides.has_certificates,
+                   "Give each node a certificate instead of the mesh key");
   command.add_flag("--configure-rates", overrides.configures_rates,
                    "Tell each daemon the rates of its links");
   command
@@ -249,6 +251,8 @@ void add_campaign_options(CLI::App& command, CampaignOptions& options) {
       ->check(CLI::IsMember(kinds));
   add_integer_option(command, "--max-nodes", options.max_node_count, kMinTrialNodeCount, 1000,
                      "Size of the largest mesh");
+  command.add_flag("--certificates", options.has_certificates,
+                   "Give each node a certificate instead of the mesh key");
   add_integer_option(command, "--jobs", options.limits.job_count, 1, 256, "Parallel processes");
   add_integer_option(command, "--cpu-timeout-s", options.limits.cpu_timeout_s, 0, 86400,
                      "CPU time limit of one seed; 0 for none");

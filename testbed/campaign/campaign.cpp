@@ -42,7 +42,9 @@ std::filesystem::path write_replay(const CampaignOptions& options, const TrialRe
 CampaignResults run_seeds(const CampaignOptions& options, std::ostream& log) {
   CampaignResults results;
   const auto get_trial = [&](std::size_t index) {
-    return draw_trial(options.get_seed(index), options.max_node_count, options.kind);
+    Trial trial = draw_trial(options.get_seed(index), options.max_node_count, options.kind);
+    trial.input.settings.has_certificates = options.has_certificates;
+    return trial;
   };
   run_trials(options.count_seeds(), options.limits, get_trial, [&](TrialResult result) {
     for (const std::string& step : result.fault_steps) ++results.fault_counts_by_step[step];

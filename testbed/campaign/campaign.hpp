@@ -17,6 +17,8 @@ struct CampaignOptions {
   std::vector<std::uint64_t> seeds;
   std::uint32_t max_node_count = 40;
   TrialKind kind = TrialKind::kMixed;
+  /// See Settings::has_certificates.
+  bool has_certificates = false;
   PoolLimits limits{.cpu_timeout_s = 60};
   /// The smallest failures of each class that are shrunk.
   std::size_t shrink_count = 2;

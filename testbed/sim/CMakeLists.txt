@@ -19,3 +19,5 @@ endforeach()
 
 add_executable(topology_bench EXCLUDE_FROM_ALL bench/topology.cpp)
 target_link_libraries(topology_bench PRIVATE vento_sim)
+add_executable(revocation_bench EXCLUDE_FROM_ALL bench/revocation.cpp)
+target_link_libraries(revocation_bench PRIVATE vento_sim)

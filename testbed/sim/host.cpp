@@ -9,6 +9,7 @@
 #include "generate/sampling.hpp"
 #include "scenario/json_field.hpp"
 #include "sim/host_costs.hpp"
+#include "sim/model_authority.hpp"
 
 namespace vento::sim {
 namespace {
@@ -30,6 +31,7 @@ Host::Host(NodeIndex index, const RunInput& input, Scheduler& scheduler, const R
            ModelNetwork& network)
     : index_(index),
       scenario_id_(input.scenario.nodes[index].id),
+      is_gateway_(input.scenario.nodes[index].is_gateway),
       runs_sessions_(std::ranges::any_of(input.scenario.nodes, &ScenarioNode::is_gateway)),
       verifies_skipped_polls_(input.scenario.nodes.size() <= kMaxVerifiedNodeCount &&
                               input.scenario.nodes[index].cpu_mips == 0),
@@ -172,6 +174,11 @@ void Host::start_daemon() {
   config.verifies_skipped_polls = verifies_skipped_polls_;
   const auto node_key = std::bit_cast<NodeKey>(std::array<NodeId, 4>{config.node_id});
   config.node_key = node_key;
+  TrustConfig trust_config;
+  if (settings_.has_certificates) {
+    config.link.mesh_keys.clear();
+    trust_config = make_trust_config(node_key, is_gateway_);
+  }
   config.restart_hint = disk_.restart_hint;
   config.inherited_locators = kernel_.get_locators();
   config.confirms_activation = settings_.max_activation_delay > Duration{};
@@ -187,6 +194,11 @@ void Host::start_daemon() {
   cpu_.add_work(Activity::kCompute, kFirewallSetupCost);
   call_core([&] {
     node_ = std::make_unique<Node>(start_time, std::move(config), seed);
+    if (settings_.has_certificates) {
+      for (const Statement& statement : disk_.statements)
+        node_->get_trust_service().get_store().restore_statement(statement);
+      node_->get_trust_service().set_config(start_time, trust_config);
+    }
     tunnel_.attach_directory(node_->get_directory());
     if (runs_sessions_) sessions_.attach_node(start_time, *node_, node_key, seed);
   });
@@ -219,6 +231,7 @@ void Host::resume_daemon() {
 
 void Host::exit_daemon() {
   state_ = ProcessState::kExited;
+  if (node_) disk_.statements = node_->get_trust_service().get_store().list_statements();
   call_core([&] {
     sessions_.detach_node();
     node_.reset();

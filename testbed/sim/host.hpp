@@ -47,6 +47,8 @@ class Host final : public NetworkListener {
   void handle_carrier_change(InterfaceIndex index) override;
   /// Passes the running node to `command`, as the control socket does, and schedules a poll.
   void run_command(const std::function<void(Node&)>& command);
+  /// The next daemon finds them on the disk.
+  void store_statements(std::vector<Statement> statements) { disk_.statements = std::move(statements); }
   /// See Settings::has_unlimited_cold_start.
   void limit_cpu(double cpu_mips) { cpu_.set_limit(cpu_mips); }
   /// Notes that the kernel sent a user packet on the interface `index`.
@@ -118,6 +120,7 @@ class Host final : public NetworkListener {
   NodeIndex index_;
   std::int64_t scenario_id_;
   /// The scenario has a gateway. In others, the sessions would have nothing to do.
+  bool is_gateway_;
   bool runs_sessions_;
   bool verifies_skipped_polls_;
   const Settings& settings_;

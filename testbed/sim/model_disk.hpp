@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "base/random.hpp"
+#include "trust/statement.hpp"
 
 namespace vento::sim {
 
@@ -13,6 +14,8 @@ struct ModelDisk {
   Bytes restart_hint;
   /// The `node_id` that was last copied from another machine. No daemon reads it.
   std::optional<NodeId> cloned_node_id;
+  /// The content of the TrustStore when the daemon last exited.
+  std::vector<Statement> statements;
 };
 
 /// Flips a bit of the hint, truncates it, or replaces it with random bytes and loses the key. No checksum

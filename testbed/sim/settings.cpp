@@ -38,6 +38,7 @@ Settings parse_settings(std::string_view text, const Scenario& scenario) {
   for (const JsonField& region : field["stalled_regions"].get_elements(kMaxStalledRegionCount))
     settings.stalled_regions.push_back(parse_stalled_region(region, scenario));
   settings.has_unlimited_cold_start = field["unlimited_cold_start"].get_bool(false);
+  settings.has_certificates = field["certificates"].get_bool(false);
   if (const JsonField time = field["max_merge_time_s"]; time.is_present())
     settings.max_merge_time = time.get_duration({});
   if (const JsonField sizes = field["group_sizes"]; sizes.is_present()) {
@@ -84,6 +85,7 @@ std::string format_run_input(const RunInput& input) {
                                                         {"stalled_percent", region.stalled_percent}});
   }
   if (input.settings.has_unlimited_cold_start) document["simulator"]["unlimited_cold_start"] = true;
+  if (input.settings.has_certificates) document["simulator"]["certificates"] = true;
   if (const auto time = input.settings.max_merge_time)
     document["simulator"]["max_merge_time_s"] = to_seconds(*time);
   document.update(nlohmann::ordered_json::parse(format_scenario(input.scenario)));

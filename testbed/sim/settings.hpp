@@ -46,6 +46,8 @@ struct Settings {
   Duration settle_timeout = 120s;
   /// The nodes get their `cpu_mips` only at time 0, so that a mesh which cannot start on them can be tested.
   bool has_unlimited_cold_start = false;
+  /// Each node has a certificate instead of the mesh key.
+  bool has_certificates = false;
   /// Tells each daemon the rates of its links, as an operator can. The default configuration has none.
   bool configures_rates = false;
   /// If set, each host reports its neighbors' rates as nl80211 does, with a random error of up to this much.
