@@ -13,6 +13,7 @@
 #include "dns/dns_zones.hpp"
 #include "doctor.hpp"
 #include "exports.hpp"
+#include "membership.hpp"
 #include "mesh_metrics.hpp"
 #include "os/clock.hpp"
 #include "table.hpp"
@@ -87,15 +88,48 @@ bool print_table(const Invocation& invocation, const Json& rows, std::string_vie
                       [empty_text](const Json& report) { return format_table(report, empty_text); });
 }
 
-bool run_keygen(const Invocation& invocation) {
+/// Prints the only value of `report`.
+bool print_value(const Invocation& invocation, const Json& report) {
+  return print_report(invocation, report,
+                      [](const Json& object) { return format_value(object.front()) + "\n"; });
+}
+
+bool print_secret(const Invocation& invocation, const Json& report) {
   // The shell creates the file of `ventoctl keygen > FILE` readable for everyone. A file without that
   // access keeps its mode, because the service reads the packaged key file through its group.
   struct stat status {};
   if (fstat(STDOUT_FILENO, &status) == 0 && S_ISREG(status.st_mode) && status.st_size == 0 &&
       (status.st_mode & S_IRWXO) != 0)
     fchmod(STDOUT_FILENO, 0600);
-  return print_report(invocation, {{"key", generate_mesh_key()}},
-                      [](const Json& report) { return format_value(report.at("key")) + "\n"; });
+  return print_value(invocation, report);
+}
+
+bool run_keygen(const Invocation& invocation) {
+  return print_secret(invocation, {{"key", generate_mesh_key()}});
+}
+
+bool run_authority(const Invocation& invocation) {
+  return invocation.generates_authority ? print_secret(invocation, generate_authority_key())
+                                        : print_value(invocation, read_authority_public_key(invocation));
+}
+
+bool run_revoke(const Invocation& invocation) {
+  return print_report(invocation, revoke_routers(invocation), [](const Json& report) {
+    return fmt::format("Revoked node {}.\n", format_value(report.front()));
+  });
+}
+
+bool run_neighbors(const Invocation& invocation) {
+  Json rows = fetch_report(invocation, "neighbors");
+  for (Json& row : rows) {
+    row.erase("incarnation");
+    if (!invocation.prints_json) row.erase("authority");
+  }
+  return print_report(invocation, rows, [&](const Json& neighbors) {
+    const Json peers = fetch_report(invocation, "status").at("rejected_peers");
+    return format_table(neighbors, "No neighbors.") +
+           (peers.empty() ? "" : "\nrejected peers\n" + format_table(peers, ""));
+  });
 }
 
 /// Returns no links if the daemon is not running, since a trace does not need it.
@@ -211,6 +245,10 @@ bool run_drain(const Invocation& invocation) {
 
 constexpr auto kCommands = std::to_array<Command>({
     {"keygen", "Print a new mesh key", run_keygen},
+    {"authority", "Print the private key of a new authority, or its public key", run_authority},
+    {"enroll", "Print a certificate for the router with PUBLIC_KEY",
+     [](const Invocation& invocation) { return print_value(invocation, enroll_router(invocation)); }},
+    {"revoke", "Exclude the router with PUBLIC_KEY from the whole mesh", run_revoke},
     {"status", "Show the node's addresses, and why a join waits or a peer is rejected",
      [](const Invocation& invocation) {
        return print_report(invocation, fetch_report(invocation, "status"), format_status);
@@ -219,12 +257,7 @@ constexpr auto kCommands = std::to_array<Command>({
      [](const Invocation& invocation) {
        return print_table(invocation, fetch_report(invocation, "interfaces"), "No interface matches.");
      }},
-    {"neighbors", "List the adjacencies",
-     [](const Invocation& invocation) {
-       Json rows = fetch_report(invocation, "neighbors");
-       for (Json& row : rows) row.erase("incarnation");
-       return print_table(invocation, rows, "No neighbors.");
-     }},
+    {"neighbors", "List the adjacencies and the rejected peers", run_neighbors},
     {"routes", "List the selected routes",
      [](const Invocation& invocation) {
        return print_table(invocation, fetch_report(invocation, "routes"), "No routes.");

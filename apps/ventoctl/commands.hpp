@@ -3,6 +3,7 @@
 
 #include <span>
 #include <string>
+#include <vector>
 
 namespace vento {
 
@@ -17,6 +18,11 @@ struct Invocation {
   std::string input_path;
   std::string baseline_path;
   bool prints_metrics = false;
+  /// The arguments of "authority", "enroll" and "revoke". "authority keygen" has no path.
+  std::string authority_key_path;
+  std::vector<std::string> public_keys;
+  std::vector<std::string> announced_prefixes;
+  bool generates_authority = false;
 };
 
 struct Command {

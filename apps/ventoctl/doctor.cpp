@@ -155,17 +155,72 @@ void check_firewall(Findings& findings, const Json& host, const Json& interfaces
                         fmt::format("UDP port {} is open, and no forward chain drops by default", kLinkPort));
 }
 
-void check_peers(Findings& findings, const Json& status, const Json& neighbors) {
-  const std::map<std::string, std::string> explanations{
+std::string explain_rejection(const std::string& reason) {
+  constexpr auto kExplanations = std::to_array<std::pair<std::string_view, const char*>>({
       {"other_key", "uses another mesh key"},
       {"other_group_sizes", "uses other group-sizes"},
       {"other_version", "uses an incompatible protocol version"},
-      {"one_way", "is heard but does not answer: the link is one-way, or unicast is filtered"}};
+      {"one_way", "is heard but does not answer: the link is one-way, or unicast is filtered"},
+      {"mesh_key", "has no certificate, or needs one from this router"},
+      {"no_certificate", "has no certificate"},
+      {"bad_certificate", "has a damaged certificate, or that of another router"},
+      {"foreign_certificate", "has a certificate from an authority that is not in authorities"},
+      {"revoked", "is revoked"},
+      {"own_certificate_missing", "needs a certificate from this router, or another mesh key"},
+      {"own_certificate_bad", "finds this router's certificate damaged, or that of another router"},
+      {"own_certificate_foreign", "does not have the authority of this router's certificate"},
+      {"own_key_revoked", "refuses this router, which is revoked"},
+  });
+  for (const auto& [name, explanation] : kExplanations) {
+    if (name == reason) return explanation;
+  }
+  return reason;
+}
+
+void check_membership(Findings& findings, const Json& status, const Json& neighbors) {
+  if (!status.contains("authority_count")) return;
+  for (const auto& [key, setting] :
+       {std::pair("certificate_error", "certificate-file"), {"revocation_error", "state-dir"}}) {
+    if (!status.at(key).is_null())
+      findings.add_failure("membership", fmt::format("{}: {}", setting, get_text(status, key)));
+  }
+  findings.finish_check("membership", fmt::format("the certificate is valid; {} routers are revoked",
+                                                  get_text(status, "revoked_count")));
+  if (status.at("mesh_key_count") == 0) return;
+  const auto add_obstacle = [&](const std::string& detail) {
+    findings.add_warning("shared_key", "still needed: " + detail);
+  };
+  bool is_needed = !status.at("certificate_error").is_null() || neighbors.empty();
+  if (is_needed) add_obstacle("no neighbor has accepted a certificate that allows all that this router does");
+  for (const Json& neighbor : neighbors) {
+    if (neighbor.value("certificate", "") == "proven") continue;
+    is_needed = true;
+    add_obstacle(fmt::format("{} ({} on {}) {}", get_text(neighbor, "name"), get_text(neighbor, "address"),
+                             get_text(neighbor, "interface"),
+                             explain_rejection(neighbor.value("certificate", "mesh_key"))));
+  }
+  for (const Json& gateway : status.at("uncertified_gateways")) {
+    is_needed = true;
+    add_obstacle(
+        fmt::format("no certificate of the gateway {} has arrived; it needs one with --announce, and the "
+                    "routers on the way need authorities",
+                    format_value(gateway)));
+  }
+  if (!is_needed) {
+    findings.add_warning(
+        "shared_key",
+        "can go: every neighbor and gateway has a certificate. Remove key-file and reload; until then, "
+        "a holder of the key can join and evade a revocation");
+  }
+}
+
+void check_peers(Findings& findings, const Json& status, const Json& neighbors) {
   for (const Json& peer : status.at("rejected_peers")) {
     const std::string reason = get_text(peer, "reason");
-    findings.add_failure("peers",
-                         fmt::format("{} on {} {}", get_text(peer, "address"), get_text(peer, "interface"),
-                                     explanations.contains(reason) ? explanations.at(reason) : reason));
+    // A revoked router that stays in range is no fault of this one.
+    (findings.*(reason == "revoked" ? &Findings::add_warning : &Findings::add_failure))(
+        "peers", fmt::format("{} on {} {}", get_text(peer, "address"), get_text(peer, "interface"),
+                             explain_rejection(reason)));
   }
   for (const Json& neighbor : neighbors) {
     if (!neighbor.value("drops_best_effort", false)) continue;
@@ -197,7 +252,7 @@ void check_daemon(Findings& findings, const Json& status) {
     findings.add_warning("dns", error.get<std::string>());
   if (!status.at("reload_error").is_null())
     findings.add_failure("config", "the last reload failed: " + get_text(status, "reload_error"));
-  if (status.at("mesh_key_count") == 0)
+  if (status.at("mesh_key_count") == 0 && !status.contains("authority_count"))
     findings.add_warning("config", "the mesh is open: anyone on a link can change routes");
   findings.finish_check("config", "in force");
 }
@@ -278,6 +333,7 @@ Json diagnose_node(const Json& host, const Json& status, const Json& interfaces,
   check_mtu(findings, interfaces, neighbors);
   check_firewall(findings, host, interfaces);
   check_peers(findings, status, neighbors);
+  check_membership(findings, status, neighbors);
   check_daemon(findings, status);
   check_gateway(findings, status);
   check_internet(findings, status);

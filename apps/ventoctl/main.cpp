@@ -10,6 +10,35 @@
 
 namespace {
 
+void add_membership_options(CLI::App& parser, vento::Invocation& invocation) {
+  CLI::App& authority = *parser.get_subcommand("authority")->require_subcommand(1);
+  authority.add_subcommand("keygen", "Print the private key of a new authority, which stays off the routers")
+      ->callback([&invocation] { invocation.generates_authority = true; });
+  authority.add_subcommand("public", "Print the public key of the authority in FILE")
+      ->add_option("FILE", invocation.authority_key_path, "Private key of an authority")
+      ->required();
+  CLI::App& enroll = *parser.get_subcommand("enroll");
+  CLI::App& revoke = *parser.get_subcommand("revoke");
+  for (CLI::App* command : {&enroll, &revoke}) {
+    command->add_option("--authority-key", invocation.authority_key_path, "Private key of an authority")
+        ->type_name("FILE")
+        ->required();
+  }
+  enroll
+      .add_option("--announce", invocation.announced_prefixes,
+                  "Allow the router to announce PREFIX, or 'default'")
+      ->type_name("PREFIX")
+      ->allow_extra_args(false)
+      ->delimiter(',');
+  enroll
+      .add_option_function<std::string>(
+          "PUBLIC_KEY", [&invocation](const std::string& key) { invocation.public_keys = {key}; },
+          "The 'public key' in the router's status")
+      ->required();
+  revoke.add_option("PUBLIC_KEY", invocation.public_keys, "The public key or node ID of each router")
+      ->required();
+}
+
 int run_program(int argument_count, char** arguments) {
   if (sodium_init() < 0) throw std::runtime_error("cannot initialize libsodium");
   vento::Invocation invocation{.socket_path = std::string(vento::kDefaultSocketPath)};
@@ -29,6 +58,7 @@ int run_program(int argument_count, char** arguments) {
       ->add_option("ADDRESS", invocation.address, "IPv6 destination or name")
       ->required();
   parser.get_subcommand("drain")->add_flag("--cancel", invocation.cancels_drain, "Accept clients again");
+  add_membership_options(parser, invocation);
   CLI::App& topology = *parser.get_subcommand("topology");
   const auto add_file_option = [&](const char* name, std::string& path, const char* help) {
     return topology.add_option(name, path, help)->type_name("FILE")->check([](const std::string& value) {

@@ -106,6 +106,7 @@ void Daemon::apply_config(Instant now, Config config) {
   gateway_driver_.apply_config(now, config);
   if (config.mesh_keys != config_.mesh_keys) node_.get_link_layer().set_mesh_keys(config.mesh_keys);
   config_ = std::move(config);
+  membership_driver_.apply_config(now);
   node_.get_name_service().set_host_name(select_host_name(config_));
   logger_.set_format(config_.log_format);
   for (const std::string& warning : list_config_warnings(config_)) logger_.log_warning(warning);
@@ -115,6 +116,7 @@ void Daemon::reload_config(Instant now) {
   try {
     const Config config = load_config(command_line_);
     check_reloadable(list_restart_settings(config_), config);
+    membership_driver_.check_reload(config);
     apply_config(now, resolve_lan_name(config, config.lan_interface));
     configured_lan_name_ = config.lan_interface;
     // The reconciliation reports every interface as changed, which applies the new rates and costs.
@@ -163,6 +165,7 @@ std::optional<std::string> Daemon::handle_command(std::string_view command) {
   }
   if (command == "host") link_driver_.probe_firewall();
   if (auto report = build_mesh_report(command, node_)) return report;
+  if (auto report = membership_driver_.handle_request(command)) return report;
   if (auto report = handle_gateway_request(command, gateway_driver_)) return report;
   return build_report(command, {.config = config_,
                                 .node = node_,
@@ -177,6 +180,7 @@ std::optional<std::string> Daemon::handle_command(std::string_view command) {
                                 .route_table = kernel_.get_route_table(),
                                 .kernel_counters = kernel_.get_counters(),
                                 .gateway_driver = gateway_driver_,
+                                .membership_driver = membership_driver_,
                                 .state_store = state_store_,
                                 .logger = logger_,
                                 .reload_error = reload_error_,
@@ -225,6 +229,7 @@ void Daemon::run_until_stopped() {
     if (has_other_event || !try_poll_links()) poll_components();
   }
   state_store_.flush_state();
+  membership_driver_.flush_statements();
   report_state_error();
   logger_.log_event({"stopped", "routes stay in the kernel, and locators stay until their leases expire"});
 }
@@ -284,6 +289,7 @@ void Daemon::poll_state_store(Instant now) {
   state_store_.poll(now);
   if (const std::optional<NodeKey> key = state_store_.take_recovered_key())
     node_.get_directory().restore_key(now, *key);
+  membership_driver_.poll(now);
   report_state_error();
 }
 
@@ -365,9 +371,9 @@ Instant Daemon::get_host_deadline() const {
   return std::min({kernel_.get_next_deadline(), link_driver_.get_next_deadline(),
                    radio_driver_.get_next_deadline(), tunnel_driver_.get_next_deadline(),
                    gateway_driver_.get_next_deadline(), state_store_.get_next_deadline(),
-                   service_notifier_.get_next_deadline(), mtu_prober_.get_next_deadline(),
-                   best_effort_prober_.get_next_deadline(), dns_server_.get_next_deadline(),
-                   next_expiry_log_time_, shutdown_deadline_});
+                   membership_driver_.get_next_deadline(), service_notifier_.get_next_deadline(),
+                   mtu_prober_.get_next_deadline(), best_effort_prober_.get_next_deadline(),
+                   dns_server_.get_next_deadline(), next_expiry_log_time_, shutdown_deadline_});
 }
 
 }  // namespace vento

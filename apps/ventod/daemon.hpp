@@ -6,6 +6,7 @@
 #include "control/control_server.hpp"
 #include "dns/dns_server.hpp"
 #include "host_monitor.hpp"
+#include "membership_driver.hpp"
 #include "mtu_prober.hpp"
 #include "name_conflict_table.hpp"
 #include "os/service_notifier.hpp"
@@ -63,6 +64,7 @@ class Daemon {
   StateStore state_store_;
   Kernel kernel_;
   Node node_;
+  MembershipDriver membership_driver_{node_, config_, state_store_, logger_};
   TunnelGuard tunnel_guard_{node_.get_link_layer(), kernel_, event_loop_, logger_};
   LinkDriver link_driver_;
   RadioDriver radio_driver_{node_.get_link_layer(), kernel_, event_loop_, logger_};

@@ -74,23 +74,25 @@ Json describe_item(const Announcement& announcement, const ReportSources& /*sour
 Json describe_item(const NeighborStatus& neighbor, const ReportSources& sources) {
   const std::uint32_t mtu =
       sources.route_table.get_next_hop_mtu({neighbor.info.interface_index, neighbor.info.address});
-  return {{"node_id", format_id(neighbor.info.node_id)},
-          {"name", describe_optional_text(sources.names.get_neighbor_name(neighbor.id))},
-          {"interface", get_interface_name(neighbor.info.interface_index, sources)},
-          {"address", format_address(neighbor.info.address)},
-          {"cost", neighbor.info.cost},
-          {"rate_kbit", neighbor.cost_rate == 0 ? Json() : Json(neighbor.cost_rate * 8 / 1000)},
-          {"rtt_ms", to_seconds(1000 * neighbor.info.round_trip_time)},
-          {"loss_percent", neighbor.loss_percent},
-          {"reduced_mtu", mtu == 0 ? Json() : Json(mtu)},
-          {"pacing_kbit", neighbor.pacing_rate_kbit},
-          {"queued_bytes", neighbor.queued_byte_count},
-          {"is_busy", neighbor.is_busy},
-          {"is_suspect", neighbor.info.is_suspect},
-          {"is_below_minimum_mtu", contains(neighbor.defects, LinkDefect::kSmallMtu)},
-          {"drops_best_effort", contains(neighbor.defects, LinkDefect::kBestEffortLoss)},
-          {"uptime_s", (read_clock() - neighbor.established_at) / 1s},
-          {"incarnation", format_id(neighbor.info.incarnation)}};
+  Json report{{"node_id", format_id(neighbor.info.node_id)},
+              {"name", describe_optional_text(sources.names.get_neighbor_name(neighbor.id))},
+              {"interface", get_interface_name(neighbor.info.interface_index, sources)},
+              {"address", format_address(neighbor.info.address)},
+              {"cost", neighbor.info.cost},
+              {"rate_kbit", neighbor.cost_rate == 0 ? Json() : Json(neighbor.cost_rate * 8 / 1000)},
+              {"rtt_ms", to_seconds(1000 * neighbor.info.round_trip_time)},
+              {"loss_percent", neighbor.loss_percent},
+              {"reduced_mtu", mtu == 0 ? Json() : Json(mtu)},
+              {"pacing_kbit", neighbor.pacing_rate_kbit},
+              {"queued_bytes", neighbor.queued_byte_count},
+              {"is_busy", neighbor.is_busy},
+              {"is_suspect", neighbor.info.is_suspect},
+              {"is_below_minimum_mtu", contains(neighbor.defects, LinkDefect::kSmallMtu)},
+              {"drops_best_effort", contains(neighbor.defects, LinkDefect::kBestEffortLoss)},
+              {"uptime_s", (read_clock() - neighbor.established_at) / 1s},
+              {"incarnation", format_id(neighbor.info.incarnation)}};
+  sources.membership_driver.describe_neighbor(neighbor.id, report);
+  return report;
 }
 
 Json describe_item(const RouteStatus& status, const ReportSources& sources) {
@@ -259,6 +261,7 @@ Json describe_status(const ReportSources& sources) {
   report["uptime_s"] = sources.uptime / 1s;
   report["group_sizes"] = sources.config.group_sizes;
   report["mesh_key_count"] = sources.config.mesh_keys.size();
+  sources.membership_driver.describe_membership(report);
   report["unmatched_interfaces"] = list_unmatched_globs(sources);
   const std::string& lan_name = sources.config.lan_interface;
   report["missing_lan_interface"] =

@@ -4,6 +4,7 @@
 #include "gateway_driver.hpp"
 #include "kernel/kernel.hpp"
 #include "link_driver.hpp"
+#include "membership_driver.hpp"
 #include "names/name_service.hpp"
 #include "node/node.hpp"
 #include "radio_driver.hpp"
@@ -26,6 +27,7 @@ struct ReportSources {
   const KernelRouteTable& route_table;
   const KernelCounters& kernel_counters;
   const GatewayDriver& gateway_driver;
+  const MembershipDriver& membership_driver;
   const StateStore& state_store;
   const Logger& logger;
   const std::string& reload_error;

@@ -85,6 +85,8 @@ class Host:
         for path in (self.log_path, self.config_path, self.key_path):
             path.touch(mode=0o600)
         self.key_path.write_text(network.mesh_key)
+        # The flag would replace the `key-file` of the configuration, or its absence.
+        self.passes_key_flag = True
         self.daemon = None
 
     def run_command(self, command, check=True, stdin_text=""):
@@ -126,6 +128,8 @@ class Host:
 
     def start_daemon(self, *flags, environment=()):
         arguments = [VENTOD, "--config", self.config_path, *self.files.list_ventod_options(), *flags]
+        if not self.passes_key_flag:
+            arguments.remove(f"--key-file={self.key_path}")
         if "interfaces" not in self.config_path.read_text():
             arguments.append("mesh*")
         with self.log_path.open("a") as log:

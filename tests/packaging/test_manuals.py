@@ -5,6 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from authorities import Authority
 from daemon_network import VENTOD, generate_key
 from vento_lab import get_program_path
 
@@ -30,6 +31,9 @@ def test_manual_page_names_every_option_and_command(path):
 def test_sample_configuration_has_a_valid_value_for_every_key(tmp_path):
     text = re.sub(r"^#(?=[a-z])", "", (PACKAGING_DIRECTORY / "ventod.toml").read_text(), flags=re.MULTILINE)
     text += LATER_SETTINGS
+    authority, router = Authority(tmp_path / "authority.key"), Authority(tmp_path / "router.key")
+    (tmp_path / "certificate").write_text(authority.enroll_key(router.public_key))
+    text += f'authorities = ["{authority.public_key}"]\ncertificate-file = "certificate"\n'
     keys = set(re.findall(r"^([a-z-]+) =", text, re.MULTILINE))
     assert keys == list_help_entries("ventod") - {"config", "check-config", "check-reload"}
 

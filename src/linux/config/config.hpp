@@ -36,6 +36,10 @@ struct Config {
   bool is_open = false;
   /// The content of `key_file`.
   std::vector<MeshKey> mesh_keys;
+  std::vector<PublicKey> authorities;
+  std::string certificate_file;
+  /// The content of `certificate_file`. Its signature is not checked.
+  std::optional<Statement> certificate;
   std::string state_directory = "/var/lib/vento";
   std::string socket_path{kDefaultSocketPath};
   GroupSizes group_sizes = kDefaultGroupSizes;

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <set>
 
+#include "config/key_text.hpp"
 #include "config/mesh_key.hpp"
 #include "config/text.hpp"
 #include "os/files.hpp"
@@ -94,7 +95,11 @@ void apply_file(Config& config, const std::string& path) {
 }
 
 void check_consistency(const Config& config) {
-  if (config.key_file.empty() && !config.is_open) {
+  if (!config.certificate_file.empty() && config.authorities.empty())
+    throw ConfigError("certificate-file: needs authorities, which 'ventoctl authority public' prints");
+  if (!config.authorities.empty() && config.is_open)
+    throw ConfigError("open: cannot be combined with authorities");
+  if (config.key_file.empty() && !config.is_open && config.authorities.empty()) {
     throw ConfigError(
         "key-file: a mesh key is required. Run 'ventoctl keygen > mesh.key' and pass --key-file mesh.key, or "
         "pass --open for a mesh without authentication");
@@ -125,7 +130,11 @@ Config load_config(const CommandLine& command_line) {
       apply_option(config, option, entry->second, std::string(option.name));
   }
   check_consistency(config);
-  if (!config.is_open)
+  if (!config.certificate_file.empty()) {
+    config.certificate = parse_certificate_file(read_input_file("certificate-file", config.certificate_file),
+                                                config.certificate_file);
+  }
+  if (!config.key_file.empty())
     config.mesh_keys = parse_mesh_keys(read_input_file("key-file", config.key_file), config.key_file);
   return config;
 }

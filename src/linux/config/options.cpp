@@ -6,8 +6,10 @@
 #include <charconv>
 
 #include "address/announcement.hpp"
+#include "config/key_text.hpp"
 #include "names/host_name.hpp"
 #include "os/special_prefixes.hpp"
+#include "trust/trust_store.hpp"
 
 namespace vento {
 namespace {
@@ -174,6 +176,13 @@ constexpr auto kOptions = std::to_array<Option>({
      apply_list<&Config::interface_globs, parse_interface_name>},
     {"key-file", Kind::kScalar, "FILE", "Mesh keys from 'ventoctl keygen', one per line. The first signs",
      [](Config& config, const OptionValues& values) { config.key_file = values[0]; }},
+    {"authorities", Kind::kList, "KEY", "Public keys of the authorities whose certificates this node accepts",
+     [](Config& config, const OptionValues& values) {
+       check_value_count(values, kMaxAuthorityCount);
+       config.authorities = parse_list<parse_public_key>(values);
+     }},
+    {"certificate-file", Kind::kScalar, "FILE", "This node's certificate, from 'ventoctl enroll'",
+     [](Config& config, const OptionValues& values) { config.certificate_file = values[0]; }},
     {"open", Kind::kSwitch, "", "Run without a mesh key: anyone on a link can join and change routes",
      [](Config& config, const OptionValues& values) {
        config.is_open = parse_choice(values[0], "false", "true");
@@ -204,8 +213,7 @@ constexpr auto kOptions = std::to_array<Option>({
      "Be a gateway to PREFIX, or to 'default', while its health check passes",
      [](Config& config, const OptionValues& values) {
        check_value_count(values, kMaxAnnounceCount);
-       config.announced_prefixes = parse_list<parse_announced_prefix>(values);
-       if (std::ranges::count(values, "default") != 0) config.announced_prefixes.push_back(kIpv4Space);
+       config.announced_prefixes = parse_announced_prefixes(values);
      }},
     {"health-check", Kind::kList, "ADDRESS",
      "Address in an announced prefix that must answer ICMP echo requests",
@@ -272,6 +280,12 @@ constexpr auto kOptions = std::to_array<Option>({
 });
 
 }  // namespace
+
+std::vector<Ipv6Prefix> parse_announced_prefixes(const OptionValues& values) {
+  std::vector<Ipv6Prefix> prefixes = parse_list<parse_announced_prefix>(values);
+  if (std::ranges::count(values, "default") != 0) prefixes.push_back(kIpv4Space);
+  return prefixes;
+}
 
 std::span<const Option> get_options() { return kOptions; }
 

@@ -19,5 +19,7 @@ struct Option {
 };
 
 std::span<const Option> get_options();
+/// Parses the values of `announce`. Throws ConfigError.
+std::vector<Ipv6Prefix> parse_announced_prefixes(const OptionValues& values);
 
 }  // namespace vento

@@ -20,7 +20,8 @@ class ControlServer {
 
   /// A further client displaces the oldest one, so stuck clients cannot lock an operator out.
   static constexpr std::size_t kMaxClientCount = 16;
-  static constexpr std::size_t kMaxRequestSize = 128;
+  /// A revocation list in Base64 fits.
+  static constexpr std::size_t kMaxRequestSize = 1024;
   /// A new watcher first receives this many earlier lines, so an operator can see why the node renumbered.
   static constexpr std::size_t kRecentLineCount = 64;
   /// A watcher that falls this far behind is disconnected.

@@ -1,1 +1,1 @@
-vento_add_module(state vento_os)
+vento_add_module(state vento_config)

@@ -3,7 +3,8 @@
 #include <sodium.h>
 
 #include <algorithm>
-#include <numeric>
+
+#include "trust/statement.hpp"
 
 namespace vento {
 namespace {
@@ -32,14 +33,7 @@ bool ends_with_checksum(ByteSpan content) {
 
 }  // namespace
 
-NodeId derive_node_id(const NodeKey& node_key) {
-  std::array<std::uint8_t, crypto_sign_PUBLICKEYBYTES> public_key{};
-  std::array<std::uint8_t, crypto_sign_SECRETKEYBYTES> secret_key{};
-  crypto_sign_seed_keypair(public_key.data(), secret_key.data(), node_key.data());
-  const Hash hash = compute_hash(public_key);
-  return std::accumulate(hash.begin(), hash.begin() + sizeof(NodeId), NodeId{0},
-                         [](NodeId node_id, std::uint8_t byte) { return node_id << 8 | byte; });
-}
+NodeId derive_node_id(const NodeKey& node_key) { return derive_key_id(derive_public_key(node_key)); }
 
 Bytes encode_state(const PersistentState& state) {
   Bytes content(kHeader.begin(), kHeader.end());
