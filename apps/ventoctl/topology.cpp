@@ -94,6 +94,11 @@ Json describe_host(const Json& report, const std::map<Json, Json>& gateway_ids) 
                   {"location", nullptr}};
   if (host.is_null()) return properties;
   for (const char* name : {"version", "cpu_percent", "is_gateway"}) properties[name] = host.at(name);
+  if (host.value("has_certificate", false) || host.value("requires_certificates", false) ||
+      host.value("revoked_count", 0U) != 0) {
+    for (const char* name : {"has_certificate", "requires_certificates", "revoked_count"})
+      properties[name] = host.at(name);
+  }
   if (const Json& id = host.at("gateway"); !id.is_null())
     properties["gateway"] = gateway_ids.contains(id) ? gateway_ids.at(id) : id;
   if (host.contains("location")) {

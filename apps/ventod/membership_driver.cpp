@@ -54,6 +54,9 @@ void MembershipDriver::poll(Instant now) {
     apply_config(now);
   }
   file_->poll(now);
+  host_report_.has_certificate = config_.certificate && certificate_error_.empty();
+  host_report_.requires_certificates = config_.mesh_keys.empty();
+  host_report_.revoked_count = service_.get_store().get_revoked_ids().size();
   if (!file_->get_error().empty()) logger_.log_warning("state-dir: " + file_->get_error());
 }
 

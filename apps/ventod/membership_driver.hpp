@@ -7,6 +7,7 @@
 #include "node/trust_service.hpp"
 #include "state/state_store.hpp"
 #include "state/statement_file.hpp"
+#include "topology/host_report.hpp"
 
 namespace vento {
 
@@ -15,6 +16,7 @@ class MembershipDriver {
   MembershipDriver(Node& node, const Config& config, const StateStore& state_store, Logger& logger)
       : service_(node.get_trust_service()),
         links_(node.get_link_layer()),
+        host_report_(node.get_host_report()),
         config_(config),
         state_store_(state_store),
         logger_(logger) {}
@@ -42,6 +44,7 @@ class MembershipDriver {
 
   TrustService& service_;
   const LinkLayer& links_;
+  HostReport& host_report_;
   const Config& config_;
   const StateStore& state_store_;
   Logger& logger_;

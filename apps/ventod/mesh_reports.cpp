@@ -48,7 +48,10 @@ Json describe_host(const HostReport& host) {
       {"version", host.version},
       {"cpu_percent", host.cpu_percent},
       {"gateway", host.gateway_id == 0 ? Json() : Json(format_address(get_stable_address(host.gateway_id)))},
-      {"is_gateway", host.is_gateway}};
+      {"is_gateway", host.is_gateway},
+      {"has_certificate", host.has_certificate},
+      {"requires_certificates", host.requires_certificates},
+      {"revoked_count", host.revoked_count}};
   if (host.location)
     description["location"] = Json::array({host.location->latitude, host.location->longitude});
   return description;

@@ -412,6 +412,8 @@ void Host::poll_node() {
     node_->set_pending_removals(failed_removals_.list_addresses());
     if (runs_sessions_) sessions_.poll_sessions(get_local_time());
     output_ = node_->poll(get_local_time());
+    if (const auto& key = output_.directory.new_node_key; key && settings_.has_certificates)
+      node_->get_trust_service().set_config(get_local_time(), make_trust_config(*key, is_gateway_));
     if (runs_sessions_) sessions_.handle_moves(get_local_time(), output_.directory.moved_ids);
     deadline = clock_.to_simulated(
         std::min(node_->get_next_deadline(), runs_sessions_ ? sessions_.get_next_deadline() : kNever));

@@ -115,6 +115,8 @@ def test_a_mesh_changes_from_the_shared_key_to_certificates_without_loss(network
         wait_until(lambda: list_certificate_states(other_relay) == ["mesh_key", "proven"])
         assert "has no certificate" in get_findings(other_relay, "shared_key")
         assert f"gateway {get_stable_address(gateway)}" in get_findings(home, "shared_key")
+        nodes = home.get_report("topology")["nodes"]
+        assert sum(node["properties"].get("has_certificate", False) for node in nodes) == 3
         authority.enroll_host(gateway, "default")
         reload_settings(gateway, True)
         for host in (relay, gateway, home, other_relay):
@@ -160,6 +162,7 @@ def test_a_revocation_ends_adjacencies_and_transit_and_outlasts_reboots(network,
         wait_until(lambda: stolen.get_report("neighbors") == [], REVOCATION_TIMEOUT_S)
         wait_until(lambda: first.send_ping(third.get_locator()), REVOCATION_TIMEOUT_S)
     assert all(results)
+    assert [node["properties"]["revoked_count"] for node in fifth.get_report("topology")["nodes"]] == [1] * 4
     assert "own_key_revoked" in stolen.run_ventoctl("neighbors").stdout
     assert "revoked" in first.run_ventoctl("neighbors").stdout
 

@@ -17,9 +17,14 @@ struct HostReport {
   /// The node announces a default route.
   bool is_gateway = false;
   std::optional<Location> location;
+  bool has_certificate = false;
+  /// The node has authorities and no mesh key.
+  bool requires_certificates = false;
+  std::uint32_t revoked_count = 0;
 
   [[nodiscard]] bool is_valid() const { return version.size() <= kMaxVersionSize && cpu_percent <= 100; }
-  VENTO_FIELDS(version, cpu_percent, gateway_id, is_gateway, location)
+  VENTO_FIELDS(version, cpu_percent, gateway_id, is_gateway, location, has_certificate, requires_certificates,
+               revoked_count)
 };
 
 }  // namespace vento
