@@ -17,7 +17,8 @@ bool has_peer(const Membership& group, Incarnation node) {
 
 }  // namespace
 
-void VoterManager::poll(const Membership& group, Duration hand_over_delay) {
+void VoterManager::poll(const Membership& group, Duration hand_over_delay, std::size_t voter_limit) {
+  needs_selection_ |= std::exchange(voter_limit_, voter_limit) != voter_limit;
   update_selection(group);
   dismiss_former_voters(group.routes);
   hand_over_timer_.update(context_, !selected_paths_.empty() && !selected_paths_.front().empty());
@@ -29,8 +30,14 @@ void VoterManager::update_selection(const Membership& group) {
   const bool exclusion_ended = std::erase_if(excluded_nodes_, [&](const auto& entry) {
                                  return context_.has_reached(entry.second);
                                }) > 0;
-  const std::uint64_t route_version =
+  std::uint64_t route_version =
       group.routes.get_forwarding_version() + (std::uint64_t{group.view.node_count} << 32);
+  // The first candidates appear inside the children, which the node count shows only later.
+  if (voter_limit_ < kMaxVoters && selected_paths_.size() == 1) {
+    for (const auto& [id, other] : groups_.get_memberships()) {
+      if (other.level < group.level) route_version += other.routes.get_forwarding_version();
+    }
+  }
   const bool have_routes_changed = std::exchange(route_version_, route_version) != route_version;
   // A connectivity identity declines every invitation, so an unchanged group asks it less and less often.
   if (exclusion_ended && !selected_paths_.empty()) exclusion_time_.increase();
@@ -43,7 +50,7 @@ void VoterManager::update_selection(const Membership& group) {
   }
   if (have_routes_changed || exclusion_ended) {
     rebalance_timer_.record_change(context_.now);
-    needs_selection_ |= selected_paths_.size() < kMaxVoters;
+    needs_selection_ |= selected_paths_.size() < voter_limit_;
   }
   for (const Path& path : selected_paths_) {
     const Incarnation node = get_node(path);
@@ -67,7 +74,8 @@ void VoterManager::update_selection(const Membership& group) {
     }
   }
   needs_selection_ |= selected_paths_.empty() && is_deputy_available(group);
-  const bool is_rebalance = rebalance_timer_.take_rebalance(context_, group.view.node_count);
+  const bool is_rebalance =
+      voter_limit_ == kMaxVoters && rebalance_timer_.take_rebalance(context_, group.view.node_count);
   if (!is_rebalance && !(needs_selection_ && context_.has_reached(next_selection_))) return;
   needs_selection_ = false;
 
@@ -144,7 +152,7 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
     candidates.push_back({tree.add_path({groups_.get_deputy()}, 0)});
   // A small group is cheap to renumber, and its committee would be most of its control traffic.
   const std::uint64_t node_count = tree.get_vertices()[0].weight / kWeightScale;
-  const std::size_t max_count = std::min<std::uint64_t>(kMaxVoters, 3 + node_count / 6);
+  const std::size_t max_count = std::min<std::uint64_t>(voter_limit_, 3 + node_count / 6);
   std::vector<std::size_t> selected = select_voters(tree, candidates, max_count);
   // The table of a stable group of two must outlive the crash of either daemon.
   if (candidates.size() == 2 && group.view.node_count == 2 && (!keeps_incumbents || replica_.is_paired()))

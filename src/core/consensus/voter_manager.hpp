@@ -29,7 +29,8 @@ class VoterManager {
 
   /// Requires a committed replica, and may start a round or end this node's leadership.
   /// A hand-over waits for `hand_over_delay`, which grows with the work that it would lose.
-  void poll(const Membership& group, Duration hand_over_delay);
+  /// A `voter_limit` below kMaxVoters also keeps the working voters where they are.
+  void poll(const Membership& group, Duration hand_over_delay, std::size_t voter_limit = kMaxVoters);
   /// Returns whether no other node could replace this node on the committee.
   [[nodiscard]] bool is_irreplaceable() const { return !needs_selection_ && selected_paths_.empty(); }
   /// Returns whether the hand-over of a departing coordinator is overdue, and the successor lacks the latest
@@ -81,6 +82,7 @@ class VoterManager {
   ConditionTimer hand_over_timer_;
   Instant next_selection_{};
   Instant next_dismissal_{};
+  std::size_t voter_limit_ = kMaxVoters;
   bool needs_selection_ = true;
 };
 

@@ -63,11 +63,18 @@ void Coordinator::poll(bool is_shutting_down) {
   is_steady_ = !has_external_inputs();
 }
 
+bool Coordinator::is_filling() const {
+  return context_.has_join_backlog && group_.is_founded_here &&
+         replica_.get_voters().size() <= kMinRedundantVoters &&
+         !context_.has_reached(group_.attach_time + 2 * kMaxJoinTime);
+}
+
 bool Coordinator::has_external_inputs() const {
   const auto is_moving = [](const Membership* group) { return group->view.holder.bindings.size() != 1; };
   return !mover_.is_idle() || table_.holder.bindings.size() != 1 || !planner_.is_idle() ||
          !allocator_.list_unserved_joiners().empty() || coalescer_.is_surveying() ||
          split_detector_.get_counts().lost > 0 || split_detector_.is_undecided() || table_.rank_limit != 0 ||
+         (group_.level > 1 && replica_.get_voters().size() == 1 && is_filling()) ||
          !redirected_requests_.empty() || !services_.groups.get_ancestry(group_.id).is_complete() ||
          std::ranges::any_of(services_.groups.list_ancestors(group_), is_moving);
 }
@@ -96,11 +103,9 @@ void Coordinator::poll_state_machines(bool is_shutting_down) {
   // A successor would restart the hold.
   const bool is_deciding = split_detector_.is_undecided() || table_.is_closed != committed_table_.is_closed;
   if (is_deciding && !is_shutting_down) hand_over_delay = kMaxLeaseDuration;
-  // The first voters of a hub's new groups would be its leaves, whose rounds would queue behind the joins.
-  const bool is_filling = context_.has_join_backlog && group_.is_founded_here &&
-                          replica_.get_voters().size() == 1 && !is_shutting_down &&
-                          !context_.has_reached(group_.attach_time + 2 * kMaxJoinTime);
-  if (!is_filling) voter_manager_.poll(group_, hand_over_delay);
+  // Each further voter of a hub's new groups would add to the messages that its leaves wait behind.
+  voter_manager_.poll(group_, hand_over_delay,
+                      is_filling() && !is_shutting_down ? kMinRedundantVoters : kMaxVoters);
   // A successor that is farther away than the quorum never catches up with rounds that follow each other.
   successor_timer_.update(context_, is_round_needed && voter_manager_.is_successor_lagging());
   if (voter_manager_.is_successor_lagging() &&

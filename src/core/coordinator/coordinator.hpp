@@ -70,6 +70,8 @@ class Coordinator {
   [[nodiscard]] std::map<Position, VoterManager::Child> list_children(GroupId id) const;
   [[nodiscard]] GroupView build_view() const;
   [[nodiscard]] bool is_sparse() const;
+  /// Returns whether this hub has founded the group, and is still admitting its leaves.
+  [[nodiscard]] bool is_filling() const;
   void poll_holder();
   void poll_closure();
 

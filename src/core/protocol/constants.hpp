@@ -119,6 +119,8 @@ inline constexpr Duration kEmptyGroupTimeout = 300ms;
 
 // Committees.
 inline constexpr std::size_t kMaxVoters = 7;
+/// The smallest committee that survives the crash of any voter.
+inline constexpr std::size_t kMinRedundantVoters = 3;
 inline constexpr Duration kElectionDelay = 250ms;
 /// A coordinator that a majority reaches only over suspect links for this long is replaced.
 inline constexpr Duration kCoordinatorSuspicionTimeout = 400ms;
