@@ -18,7 +18,8 @@ bool JoinTimer::poll(bool is_waiting) {
   const auto& summaries = groups_.get_summaries();
   is_waiting &= !summaries.empty();
   const auto is_member = [](const auto& neighbor) { return !neighbor.second.memberships.empty(); };
-  is_at_edge_ = is_waiting && (is_at_edge_ || std::ranges::any_of(summaries, is_member) || is_on_slow_path());
+  is_at_edge_ = is_waiting && (is_at_edge_ || groups_.is_waiting_for_hub() ||
+                               std::ranges::any_of(summaries, is_member) || is_on_slow_path());
   wait_timer_.update(context_, is_waiting);
   if (is_at_edge_) restart_on_growth();
   arrival_timer_.update(context_, is_at_edge_);
@@ -27,7 +28,7 @@ bool JoinTimer::poll(bool is_waiting) {
   edge_timer_.update(context_, is_at_edge_);
   const bool has_timed_out = wait_timer_.has_lasted(context_, kMaxJoinTime) ||
                              (is_at_edge_ && edge_timer_.has_lasted(context_, get_edge_timeout()) &&
-                              !is_awaiting_partner() && !groups_.is_waiting_for_hub());
+                              !is_awaiting_partner() && has_hub_released());
   if (has_timed_out) {
     wait_timer_.reset();
     edge_timer_.reset();
@@ -37,7 +38,7 @@ bool JoinTimer::poll(bool is_waiting) {
 
 const Route* JoinTimer::take_alternative_network() {
   if (!edge_timer_.has_lasted(context_, get_base_timeout()) ||
-      !context_.has_reached(next_alternative_time_) || groups_.is_waiting_for_hub())
+      !context_.has_reached(next_alternative_time_) || !has_hub_released())
     return nullptr;
   next_alternative_time_ = context_.schedule_pass(kRequestTimeout);
   auto routes = groups_.get_global_routes().list_routes(DestinationKind::kNetwork);
@@ -54,6 +55,12 @@ const Route* JoinTimer::take_alternative_network() {
   const std::size_t min_distance = get_distance(std::ranges::min(routes, {}, get_distance));
   std::erase_if(routes, [&](const Route* route) { return get_distance(route) > min_distance; });
   return routes[context_.random.draw_below(routes.size())];
+}
+
+// The end of a backlog lets the leaves ask any group of their hub.
+bool JoinTimer::has_hub_released() const {
+  return !groups_.is_waiting_for_hub() &&
+         context_.has_reached(groups_.get_hub_wait_time() + kPublicationDelay);
 }
 
 // The joins along a path are serial, so a timeout that started with the neighbor's join would add to theirs.

@@ -25,6 +25,8 @@ class JoinTimer {
 
  private:
   void restart_on_growth();
+  /// Returns whether no hub has recently run the timeout for this node.
+  [[nodiscard]] bool has_hub_released() const;
   [[nodiscard]] bool is_on_slow_path() const;
   [[nodiscard]] bool is_awaiting_partner() const;
   [[nodiscard]] std::ptrdiff_t count_networks() const;
@@ -35,7 +37,7 @@ class JoinTimer {
   const GroupSet& groups_;
   const LinkLayer& links_;
   ConditionTimer wait_timer_;
-  /// Starts when a neighbor is first a member of a group, or is_on_slow_path() first holds.
+  /// Starts when a neighbor is first a member of a group or has a backlog, or is_on_slow_path() first holds.
   ConditionTimer edge_timer_;
   /// Starts with edge_timer_, but no growth or timeout restarts it.
   ConditionTimer arrival_timer_;
