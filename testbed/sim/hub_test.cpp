@@ -77,18 +77,15 @@ TEST_P(Hub, LeavesThatWereAloneRenumberOnce) {
   EXPECT_LT(report["reachable_s"], 1);
 }
 
-TEST_P(Hub, AdmitsLeavesInWindowsAndAddsVotersAfterwards) {
+TEST_P(Hub, AdmitsLeavesInWindowsAndEnlargesItsCommitteesAfterwards) {
   constexpr int kLargeLeafCount = 200;
   RunInput input = build_hubs(1, GetParam(), kLargeLeafCount);
   input.scenario.events = {{1s, {OperationKind::kPowerOff, {0}}}, {41s, {OperationKind::kStart, {0}}}};
   input.scenario.duration = 45s;
   Simulation simulation(input);
-  const auto count_leaf_voters = [&] {
-    return std::ranges::count_if(simulation.get_mesh().get_hosts(), [&](const Host& host) {
-      return &host != &simulation.get_mesh().get_host(0) &&
-             std::ranges::any_of(host.get_node()->get_status().committees,
-                                 [](const auto& committee) { return committee.voter_count > 1; });
-    });
+  const auto count_large_committees = [&] {
+    return std::ranges::count_if(simulation.get_mesh().get_host(0).get_node()->get_status().committees,
+                                 [](const auto& committee) { return committee.voter_count > 3; });
   };
   int request_count = 0;
   int arrival_count = 0;
@@ -99,12 +96,64 @@ TEST_P(Hub, AdmitsLeavesInWindowsAndAddsVotersAfterwards) {
     request_count += event->kind == "move_step" && event->detail.starts_with("commit") ? 1 : 0;
     EXPECT_LE(request_count - arrival_count, 96);
     if (event->kind == "renumbered" && ++arrival_count == kLargeLeafCount) {
-      EXPECT_EQ(count_leaf_voters(), 0);
+      EXPECT_EQ(count_large_committees(), 0);
     }
   });
   EXPECT_EQ(simulation.run_scenario()["passed"], true);
   EXPECT_EQ(arrival_count, kLargeLeafCount);
-  EXPECT_GT(count_leaf_voters(), 0);
+  EXPECT_GT(count_large_committees(), 0);
+}
+
+/// Returns the time of the `count`-th renumbering from `start` on. Both times count from time 0.
+Duration find_renumbering_time(RunInput input, Duration start, int count) {
+  Simulation simulation(std::move(input));
+  Duration time{};
+  simulation.get_mesh().get_recorder().add_observer([&](const RecordEntry& entry) {
+    const auto* event = std::get_if<EventEntry>(&entry.body);
+    const auto time_zero = simulation.get_time_zero();
+    if (event != nullptr && event->kind == "renumbered" && time_zero && entry.time >= *time_zero + start &&
+        --count == 0)
+      time = entry.time - *time_zero;
+  });
+  simulation.run_scenario();
+  return time;
+}
+
+TEST_P(Hub, CrashWhileItAdmitsLeavesEndsNoFilledGroup) {
+  constexpr int kLargeLeafCount = 200;
+  RunInput input = build_hubs(1, GetParam(), kLargeLeafCount);
+  input.scenario.events = {{1s, {OperationKind::kPowerOff, {0}}}, {41s, {OperationKind::kStart, {0}}}};
+  input.scenario.duration = 44s;
+  input.scenario.nodes[0].cpu_mips = 400;
+  const Duration crash_time = find_renumbering_time(input, 41s, kLargeLeafCount / 2);
+  ASSERT_GT(crash_time, 41s);
+  input.scenario.events.push_back({crash_time, {OperationKind::kKill, {0}}});
+  input.scenario.events.push_back({crash_time + 1s, {OperationKind::kStart, {0}}});
+  input.scenario.duration = 58s;
+  auto [report, counts] = count_events(input, 41s);
+  // The first two leaves of each of the 14 groups may not have become its voters yet.
+  EXPECT_LE(counts["renumbered"], kLargeLeafCount + 2 * 14);
+  EXPECT_LT(report["reachable_s"], 7);
+}
+
+// The new groups overflow that of level 2 too. No hub has enough waiting leaves for a plan.
+TEST_P(Hub, CrowdThatOverflowsTwoLevelsRenumbersNobody) {
+  constexpr NodeIndex kHubCount = 4;
+  RunInput input = build_hubs(kHubCount, GetParam());
+  input.settings.group_sizes = {16, 16, 8, 4, 4, 4};
+  for (NodeIndex index = 0; index < 160; ++index) {
+    const auto node = static_cast<NodeIndex>(input.scenario.nodes.size());
+    input.scenario.nodes.push_back({.id = node, .up = false});
+    input.scenario.links.push_back(
+        {.source = node, .target = index % kHubCount, .rate_kbit = 10'000, .delay_ms = 1});
+    input.scenario.events.push_back({6s + index / 40 * 500ms, {OperationKind::kStart, {node}}});
+  }
+  input.scenario.duration = 12s;
+  auto [report, counts] = count_events(input, 0s);
+  EXPECT_GT(counts["overflow"], 0);
+  EXPECT_EQ(report["levels_in_use"], 3);
+  EXPECT_EQ(report["renumbered_count"], 0);
+  EXPECT_LT(report["join_latency_max_s"], 1);
 }
 
 TEST_P(Hub, NextToAFullGroupFoundsItsOwn) {

@@ -215,14 +215,15 @@ GroupId CommitteeSet::found_sibling(int level) {
   return id;
 }
 
-SiblingProgress CommitteeSet::place_sibling(GroupId sibling, GroupId group) {
+SiblingProgress CommitteeSet::place_sibling(GroupId sibling, GroupId group, GroupPurpose purpose) {
   const Ancestry ancestry = services_.groups.get_ancestry(group);
   GroupId parent = ancestry.groups.empty() ? group : ancestry.groups.front()->id;
   // The coordinator of a root elsewhere adds the level when it gets the request.
   if (!ancestry.is_complete() ||
       (ancestry.groups.empty() && find_coordinator(sibling) != nullptr && add_parent_level(group)))
     parent = 0;
-  return place_group({MoveReason::kJoin, sibling, 0, parent});
+  return place_group(
+      {.reason = MoveReason::kJoin, .holder = sibling, .destination = parent, .purpose = purpose});
 }
 
 SiblingProgress CommitteeSet::place_group(const MoveOrder& order) {
@@ -240,6 +241,12 @@ bool CommitteeSet::add_parent_level(GroupId root) {
   Coordinator* coordinator = find_coordinator(root);
   if (coordinator != nullptr) coordinator->add_parent_level();
   return coordinator != nullptr;
+}
+
+bool CommitteeSet::lacks_voters(GroupId group) const {
+  const auto entry = entries_.find(group);
+  return entry != entries_.end() && entry->second.coordinator &&
+         entry->second.member.get_replica().get_voters().size() < kMinRedundantVoters;
 }
 
 SlotAllocator* CommitteeSet::find_allocator(GroupId group) {

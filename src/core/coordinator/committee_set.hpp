@@ -36,9 +36,10 @@ class CommitteeSet final : public CoordinatorHost {
   void found_group(GroupId id, int level, const SlotTable& table) override;
   [[nodiscard]] std::vector<Slot> list_slots(GroupId group) const override;
   GroupId found_sibling(int level) override;
-  SiblingProgress place_sibling(GroupId sibling, GroupId group) override;
+  SiblingProgress place_sibling(GroupId sibling, GroupId group, GroupPurpose purpose) override;
   SiblingProgress place_group(const MoveOrder& order) override;
   bool add_parent_level(GroupId root) override;
+  [[nodiscard]] bool lacks_voters(GroupId group) const override;
   SlotAllocator* find_allocator(GroupId group) override;
 
   /// Returns false if `message` could exceed kMaxCommitteeMemberships or kReplicaValueBudget.

@@ -175,7 +175,7 @@ bool JoinPlanner::place_groups() {
     if (group.id == 0) group.id = host_.found_sibling(group.level);
     MoveOrder order{MoveReason::kJoin, group.id, 0, parent};
     if (groups_.find_group(parent) == nullptr) order.path = {upstream_};
-    order.is_planned = true;
+    order.purpose = GroupPurpose::kUnroutedJoiners;
     const SiblingProgress progress = host_.place_group(order);
     if (progress == SiblingProgress::kPending) {
       awaits_grant |= groups_.find_group(group.id)->view.holder.bindings.empty();
@@ -201,15 +201,26 @@ GroupId JoinPlanner::find_destination(std::size_t index) const {
   return ancestry.is_complete() ? ancestry.groups.back()->id : 0;
 }
 
+// A crash of the only voter would renumber every leaf that has joined.
+bool JoinPlanner::is_awaiting_voters(std::size_t index) const {
+  if (plan_[index].offer_count + 1 < kMinRedundantVoters) return false;
+  const Instant deadline = plan_[index].first_offer_time + kVoterTimeout;
+  while (plan_[index].level < kTopLevel && !host_.lacks_voters(plan_[index].id))
+    index = plan_[index].parent_index;
+  return host_.lacks_voters(plan_[index].id) && !context_.has_reached(deadline);
+}
+
 void JoinPlanner::make_offers() {
   for (std::size_t index = 0; index < plan_.size(); ++index) {
     std::vector<NeighborId>& neighbors = plan_[index].neighbors;
     const GroupId group = neighbors.empty() || network_id_ == 0 ? 0 : find_destination(index);
     if (group == 0) continue;
     std::erase_if(neighbors, [&](NeighborId neighbor) {
-      if (backlog_.count_admitted_leaves() >= kMaxAdmittedLeaves && backlog_.is_arriving_leaf(neighbor))
+      if (backlog_.is_arriving_leaf(neighbor) &&
+          (backlog_.count_admitted_leaves() >= kMaxAdmittedLeaves || is_awaiting_voters(index)))
         return false;
       backlog_.add_offer(neighbor, group);
+      if (plan_[index].offer_count++ == 0) plan_[index].first_offer_time = context_.now;
       return true;
     });
   }

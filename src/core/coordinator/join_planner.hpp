@@ -17,6 +17,8 @@ class PlannerHost : public SiblingHost {
   virtual SiblingProgress place_group(const MoveOrder& order) = 0;
   /// Gives `root` a parent. Returns false unless this node coordinates it.
   virtual bool add_parent_level(GroupId root) = 0;
+  /// Returns whether this node coordinates `group`, and its crash would end the committee.
+  [[nodiscard]] virtual bool lacks_voters(GroupId group) const = 0;
 };
 
 class JoinPlanner {
@@ -50,6 +52,8 @@ class JoinPlanner {
     bool is_placed = false;
     /// They get their offers once the group is placed.
     std::vector<NeighborId> neighbors;
+    std::size_t offer_count = 0;
+    Instant first_offer_time = kNever;
   };
 
   /// Returns whether the waiting neighbors need a further group, and are enough for one.
@@ -70,6 +74,8 @@ class JoinPlanner {
   bool place_groups();
   /// Returns the ID of the placed group at `index`, or that of the root if there is no group of its level.
   [[nodiscard]] GroupId find_destination(std::size_t index) const;
+  /// Returns whether the first leaves of the group at `index` are still to become its voters.
+  [[nodiscard]] bool is_awaiting_voters(std::size_t index) const;
   void make_offers();
 
   Context& context_;

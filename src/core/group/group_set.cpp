@@ -78,6 +78,14 @@ void GroupSet::update_standing(Membership& group, bool default_value) const {
   group.standing = is_restored ? Standing::kRestored : Standing::kNew;
 }
 
+void GroupSet::attach_offered_groups(const MembershipSummary& group) {
+  if (!is_waiting_for_hub_) return;
+  for (const MembershipSummary& other : summaries_.begin()->second.memberships) {
+    if (other.id == group.id || (other.is_preferred && other.level > group.level))
+      attach_group(other.id, other.level, kRequestTimeout);
+  }
+}
+
 void GroupSet::detach_group(GroupId id) {
   memberships_.erase(id);
   ++shared_version_;

@@ -34,6 +34,9 @@ class GroupSet : public GroupHierarchy {
   Membership* attach_group(GroupId id, int level, Duration pin_time = {});
   /// Attaches to a new group, which has no routes to learn.
   Membership* found_group(GroupId id, int level);
+  /// Makes a leaf that waits for its hub a member of `group` and the hub's groups above it. Their routes then
+  /// arrive with the grant, which saves the hub two round trips.
+  void attach_offered_groups(const MembershipSummary& group);
   void detach_group(GroupId id);
   /// Stores `view` if it is newer and passes it on. `source` is 0 at the coordinator.
   void accept_view(GroupView view, NeighborId source);

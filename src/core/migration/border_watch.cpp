@@ -171,6 +171,7 @@ void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target,
     groups_.attach_group(destination->level == level + 1 ? destination->id : new_root, level + 1,
                          kGrantPinTime);
   }
+  if (block == nullptr) groups_.attach_offered_groups(*destination);
   const std::optional<NeighborId> neighbor = relay_.find_neighbor(target.neighbor);
   send_order(relay_, {}, level,
              {MoveReason::kMerge,

@@ -87,6 +87,7 @@ void Mover::poll_order() {
   if (redirects_request) {
     acquirer_.withdraw_request();
     order.reason = order_.reason;
+    order.purpose = order_.purpose;
   } else if (!is_applicable(order)) {
     return;
   }
@@ -97,6 +98,7 @@ void Mover::poll_order() {
                       static_cast<std::uint8_t>(holder_.level), context_.random.draw_id()};
   request.source = get_source();
   request.accepts_ancestor = holder_.level > 0;
+  request.purpose = order_.purpose;
   if (holder_.level == 0 && order_.reason == MoveReason::kJoin) {
     if (const auto& former = groups_.get_former_memberships()) request.previous_holder = former->incarnation;
     request.is_remote = order_.network.id != 0;
@@ -181,8 +183,9 @@ void Mover::accept_grant(const SlotReply& reply, bool had_refusal) {
                             (groups_.has_inherited_locators() && request.operation != Operation::kReclaim);
   const bool is_immediate = is_first && !is_late_join && !reply.is_group_moving;
   skips_confirmation_ =
-      !is_late_join && !reply.is_group_moving &&
-      (holder_.level == 0 ? groups_.is_waiting_for_hub() && groups_.is_alone() : order_.is_planned);
+      !reply.is_group_moving &&
+      (holder_.level == 0 ? !is_late_join && groups_.is_waiting_for_hub() && groups_.is_alone()
+                          : order_.purpose == GroupPurpose::kUnroutedJoiners);
   order_.destination = request.group;
   unrouted_grant_ = reply.is_position_unrouted ? reply.grant : 0;
   const bool is_split_repair =

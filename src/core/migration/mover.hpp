@@ -140,7 +140,7 @@ class Mover {
   /// The timeout of each later step. It grows with the round-trip time of the grant.
   Duration move_timeout_ = kMoveTimeout;
   /// The holder is alone and waits for its hub. No packet reaches its old locator, so it joins as a new node.
-  /// Or see MoveOrder::is_planned.
+  /// Or see GroupPurpose::kUnroutedJoiners.
   bool skips_confirmation_ = false;
   DrainState drain_state_ = DrainState::kNone;
   Instant drain_start_{};

@@ -163,7 +163,9 @@ void Bootstrap::poll_join() {
     groups_.get_join_backlog().set_tree_coverage(target->summary->is_planned);
     planner.accept_offer(target->summary->offer, target->group->level, target->neighbor);
   }
-  if (target->group->level == 1) join_group(target->group->id, {target->neighbor});
+  if (target->group->level != 1) return;
+  groups_.attach_offered_groups(*target->group);
+  join_group(target->group->id, {target->neighbor});
 }
 
 void Bootstrap::join_group(GroupId group, Path path) {

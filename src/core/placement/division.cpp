@@ -4,7 +4,8 @@
 
 namespace vento {
 
-Division::Division(const Services& services, const Membership& group, Path founder_path, int timeout_factor)
+Division::Division(const Services& services, const Membership& group, Path founder_path, int timeout_factor,
+                   GroupPurpose purpose)
     : context_(services.context),
       relay_(services.relay),
       level_(group.level),
@@ -13,7 +14,8 @@ Division::Division(const Services& services, const Membership& group, Path found
       id_{group.id, context_.random.draw_id()},
       founder_path_(std::move(founder_path)),
       start_time_(context_.now),
-      deadline_(context_.now + reply_timeout_) {
+      deadline_(context_.now + reply_timeout_),
+      purpose_(purpose) {
   context_.request_pass();
 }
 
@@ -27,14 +29,15 @@ SiblingProgress Division::poll() {
   if (last_reply_.progress != SiblingProgress::kPending) return last_reply_.progress;
   if (context_.has_reached(deadline_)) return SiblingProgress::kFailed;
   if (retry_timer_.take_attempt(context_))
-    relay_.send_message(founder_path_, SiblingRequest{id_, reservation_time_});
+    relay_.send_message(founder_path_, SiblingRequest{id_, reservation_time_, false, {}, purpose_});
   return SiblingProgress::kPending;
 }
 
 void Division::order_moves(const std::vector<DivisionItem>& movers, SlotAllocator& allocator) {
   SiblingRequest request{id_, reservation_time_, true};
   for (const DivisionItem& mover : movers) request.beneficiaries.push_back(mover.holder);
-  relay_.send_message(founder_path_, request);
+  const bool is_first_call = !std::exchange(has_sent_last_request_, true);
+  if (is_first_call) relay_.send_message(founder_path_, request);
   if (movers.empty()) return;
   const Instant expiry = context_.schedule_pass(request.reservation_time);
   for (const DivisionItem& mover : movers) {
@@ -47,8 +50,12 @@ void Division::order_moves(const std::vector<DivisionItem>& movers, SlotAllocato
                                .order = level_ > 1 ? std::optional(order) : std::nullopt,
                                .repeat_time = context_.now + kMaxRetryInterval / 2});
   }
-  context_.log_event("division", fmt::format("{} children of level {} group {:016x} move to {:016x}",
-                                             movers.size(), level_, id_.origin, last_reply_.sibling));
+  if (!is_first_call) return;
+  const bool is_overflow = purpose_ != GroupPurpose::kDivision;
+  context_.log_event(
+      is_overflow ? "overflow" : "division",
+      fmt::format("{} {} of level {} group {:016x} move to {:016x}", movers.size(),
+                  is_overflow ? "joiners" : "children", level_, id_.origin, last_reply_.sibling));
 }
 
 }  // namespace vento

@@ -13,12 +13,14 @@ namespace vento {
 class Division {
  public:
   /// `founder_path` leads to a member of `group`.
-  Division(const Services& services, const Membership& group, Path founder_path, int timeout_factor);
+  Division(const Services& services, const Membership& group, Path founder_path, int timeout_factor,
+           GroupPurpose purpose = {});
 
   void handle_reply(const SiblingReply& reply);
   SiblingProgress poll();
-  /// Tells `movers` to enter the placed sibling, which closes if there are none.
+  /// Tells `movers` to enter the placed sibling, which closes if the first call has none.
   void order_moves(const std::vector<DivisionItem>& movers, SlotAllocator& allocator);
+  [[nodiscard]] GroupPurpose get_purpose() const { return purpose_; }
   [[nodiscard]] const Path& get_founder_path() const { return founder_path_; }
 
  private:
@@ -34,6 +36,8 @@ class Division {
   Instant start_time_;
   /// Each reply extends it, up to a limit.
   Instant deadline_;
+  GroupPurpose purpose_;
+  bool has_sent_last_request_ = false;
 };
 
 }  // namespace vento

@@ -17,7 +17,9 @@ constexpr GroupId kSibling = 8;
 class DivisionTest : public testing::Test, public TestLayers, public SiblingHost {
  public:
   GroupId found_sibling(int /*level*/) override { return kSibling + sibling_count++; }
-  SiblingProgress place_sibling(GroupId /*sibling*/, GroupId /*group*/) override { return placement; }
+  SiblingProgress place_sibling(GroupId /*sibling*/, GroupId /*group*/, GroupPurpose /*purpose*/) override {
+    return placement;
+  }
   SlotAllocator* find_allocator(GroupId /*group*/) override { return &sibling_allocator; }
 
   /// Exchanges one request and its reply, and returns the progress of `polled_division`.

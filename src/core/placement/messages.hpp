@@ -21,6 +21,13 @@ struct NodeCounts {
   VENTO_FIELDS(reachable, lost, full_levels)
 };
 
+/// For whom a group that asks for its first slot has been founded.
+enum class GroupPurpose : std::uint8_t {
+  kDivision,         ///< Half of a full group. Also the value for any other holder.
+  kRoutedJoiners,    ///< A burst of joiners.
+  kUnroutedJoiners,  ///< A burst of joiners that the network cannot reach yet, so the group skips Confirm.
+};
+
 struct SlotRequest {
   static constexpr MessageType kType = MessageType::kSlotRequest;
   enum class Operation : std::uint8_t {
@@ -61,6 +68,7 @@ struct SlotRequest {
   bool is_remote = false;
   /// The sender accepts a grant from a group above `group`. Version 0.3.0 has to be redirected instead.
   bool accepts_ancestor = false;
+  GroupPurpose purpose{};
 
   [[nodiscard]] bool is_join() const { return operation <= Operation::kReclaim; }
   /// Returns whether the request cancels a join that had no grant yet. Its sender expects no reply.
@@ -87,7 +95,7 @@ struct SlotRequest {
   }
   VENTO_FIELDS(operation, group, holder, holder_level, grant, send_time, lease_duration, counts,
                confirmed_revocations, network, previous_locator, replaced_grant, source, retry_delay, uptime,
-               previous_holder, is_remote, accepts_ancestor)
+               previous_holder, is_remote, accepts_ancestor, purpose)
 };
 
 struct SlotReply {
@@ -138,9 +146,8 @@ struct MoveOrder {
   NetworkRank network;
   /// For kMerge, the link to that network.
   LinkName cause = 0;
-  /// Not on the wire. The holder is a new group for nodes without a locator, whose joins need no Confirm
-  /// either.
-  bool is_planned = false;
+  /// Not on the wire.
+  GroupPurpose purpose{};
 
   [[nodiscard]] std::uint64_t get_subject() const { return holder; }
   VENTO_FIELDS(reason, holder, source, destination, path, network, cause)
@@ -223,12 +230,13 @@ struct SiblingRequest {
   Duration reservation_time{};
   bool is_last = false;
   std::vector<HolderId> beneficiaries;
+  GroupPurpose purpose{};
 
   [[nodiscard]] bool is_valid() const {
     return reservation_time <= kReservationTime * kTopLevel * kMaxPlacementTimeoutFactor &&
            beneficiaries.size() <= PositionSet().size();
   }
-  VENTO_FIELDS(division, reservation_time, is_last, beneficiaries)
+  VENTO_FIELDS(division, reservation_time, is_last, beneficiaries, purpose)
 };
 
 enum class SiblingProgress : std::uint8_t { kPending, kPlaced, kRefused, kFailed };

@@ -5,6 +5,8 @@ namespace {
 
 /// This many joiners at once get a sibling group instead of a migration path each.
 constexpr std::size_t kMinJoinBurstSize = 3;
+/// Smaller groups would need a connectivity identity for almost every holder of a sibling.
+constexpr std::size_t kMinOverflowCapacity = 16;
 /// Limits on the siblings that one group places, and the paths that it reserves, at the same time.
 constexpr std::size_t kMaxSiblings = 16;
 constexpr std::size_t kMaxPaths = 64;
@@ -31,12 +33,15 @@ void Planner::handle_reply(const ReservationReply& reply, const Path& return_pat
 
 void Planner::handle_reply(const SiblingReply& reply) {
   for (Division& division : divisions_) division.handle_reply(reply);
+  overflows_.handle_reply(reply);
 }
 
 void Planner::poll() {
   poll_paths();
   poll_divisions();
-  const auto joiners = allocator_.list_unserved_joiners();
+  handle_failure(overflows_.poll());
+  auto joiners = overflows_.serve_joiners(allocator_.list_unserved_joiners());
+  if (!joiners.empty() && serve_burst(joiners)) joiners.clear();
   const std::size_t sibling_slot_count = divisions_.size() * context_.get_capacity(group_.level);
   if (joiners.size() > sibling_slot_count) {
     if (context_.has_reached(backoff_end_)) serve_joiners(std::span(joiners).subspan(sibling_slot_count));
@@ -48,24 +53,62 @@ void Planner::poll() {
   if (!search_ && paths_.empty()) busy_children_.clear();
 }
 
+bool Planner::can_found_sibling(const Ancestry& ancestry) const {
+  const Membership& root = ancestry.groups.empty() ? group_ : *ancestry.groups.back();
+  bool has_slot = context_.has_parent_level(root.level);
+  for (int level = group_.level + 1; level <= root.level; ++level)
+    has_slot |= (root.view.full_levels & to_level_mask(level)) == 0;
+  return has_slot && context_.now >= division_retry_;
+}
+
+bool Planner::is_join_burst(std::span<const Joiner* const> joiners, const Ancestry& ancestry) const {
+  if (group_.level > 1) {
+    // The sibling of a division shows steady growth, which only a division of this group keeps compact.
+    return std::ranges::any_of(joiners, [](const Joiner* joiner) {
+      return joiner->request.purpose != GroupPurpose::kDivision || joiner->request.source != 0 ||
+             joiner->request.network.id != 0;
+    });
+  }
+  // More holders follow one that leaves a split group, and an adjacent group may be split too.
+  return joiners.size() >= kMinJoinBurstSize || allocator_.is_filling_fast() || !overflows_.is_empty() ||
+         is_split_repair(*joiners.front(), ancestry);
+}
+
+bool Planner::serve_burst(std::span<const Joiner* const> joiners) {
+  const Ancestry ancestry = services_.groups.get_ancestry(group_.id);
+  if (!ancestry.is_complete() || !can_found_sibling(ancestry) || !is_join_burst(joiners, ancestry))
+    return false;
+  // A sibling for a few holders takes a slot of the parent, which is scarce once no level can be added.
+  if (!ancestry.groups.empty() && !context_.has_parent_level(ancestry.groups.back()->level) &&
+      4 * ancestry.groups.front()->view.free_slot_count <= context_.get_capacity(group_.level + 1))
+    return false;
+  // The rest of a failed group follows these joiners, so their sibling replaces that group.
+  const auto is_part_of_repair = [&](const Joiner* joiner) {
+    return group_.level == 1 && is_split_repair(*joiner, ancestry) &&
+           have_same_last_relay(joiner->path, joiners.front()->path);
+  };
+  if (context_.get_capacity(group_.level) < kMinOverflowCapacity &&
+      !std::ranges::all_of(joiners, is_part_of_repair))
+    return false;
+  // Above level 1, the last relay of a joiner is rarely a member of this group.
+  const bool is_local = group_.level > 1 || ancestry.groups.empty() || context_.now < remote_founder_retry_;
+  if (context_.has_reached(backoff_end_) &&
+      overflows_.count_pending() < (allocator_.get_timeout_factor() > 1 ? 1 : kMaxSiblings))
+    overflows_.found_sibling(joiners, is_local);
+  return true;
+}
+
 void Planner::serve_joiners(std::span<const Joiner* const> joiners) {
   const Ancestry ancestry = services_.groups.get_ancestry(group_.id);
   if (!ancestry.is_complete()) return;
   const Membership& root = ancestry.groups.empty() ? group_ : *ancestry.groups.back();
   const bool is_level_full = (root.view.full_levels & to_level_mask(group_.level)) != 0;
-  bool can_divide = context_.has_parent_level(root.level);
-  for (int level = group_.level + 1; level <= root.level; ++level)
-    can_divide |= (root.view.full_levels & to_level_mask(level)) == 0;
-
-  // More holders follow one that leaves a split group, and an adjacent group may be split too.
-  const bool is_join_burst = joiners.size() >= kMinJoinBurstSize || allocator_.is_filling_fast() ||
-                             !divisions_.empty() || is_split_repair(*joiners.front(), ancestry);
-
-  if (!is_join_burst && !is_level_full && group_.level == 1 && context_.now >= short_search_retry_) {
+  if (group_.level == 1 && !is_level_full && divisions_.empty() && !is_join_burst(joiners, ancestry) &&
+      context_.now >= short_search_retry_) {
     if (find_paths(joiners, PathSearch::Range::kShort)) return;
     short_search_retry_ = context_.now + kRefusalLifetime;
   }
-  if (can_divide && context_.now >= division_retry_) {
+  if (can_found_sibling(ancestry)) {
     // A division also frees slots in this group, so only the first sibling may have too few joiners to fill
     // it.
     const std::size_t sibling_count = std::clamp<std::size_t>(
@@ -130,25 +173,24 @@ void Planner::poll_paths() {
 
 void Planner::poll_divisions() {
   divisions_.remove_if([&](Division& division) {
-    switch (division.poll()) {
-      case SiblingProgress::kPending:
-        return false;
-      case SiblingProgress::kPlaced:
-        // A node should not start to move before its first locator is routed.
-        if (group_.level == 1 && allocator_.has_arriving_holder(kGrantPinTime)) return false;
-        finish_division(division);
-        break;
-      case SiblingProgress::kRefused:
-        division_retry_ = short_search_retry_ = context_.now + kRefusalLifetime;
-        break;
-      case SiblingProgress::kFailed:
-        allocator_.record_timeout();
-        remote_founder_retry_ = context_.now + kRefusalLifetime;
-        backoff_end_ = context_.schedule_pass(kRetryInterval / 2);
-        break;
+    const SiblingProgress progress = division.poll();
+    if (progress == SiblingProgress::kPlaced) {
+      // A node should not start to move before its first locator is routed.
+      if (group_.level == 1 && allocator_.has_arriving_holder(kGrantPinTime)) return false;
+      finish_division(division);
     }
-    return true;
+    handle_failure(progress);
+    return progress != SiblingProgress::kPending;
   });
+}
+
+void Planner::handle_failure(SiblingProgress progress) {
+  if (progress == SiblingProgress::kRefused)
+    division_retry_ = short_search_retry_ = context_.now + kRefusalLifetime;
+  if (progress != SiblingProgress::kFailed) return;
+  allocator_.record_timeout();
+  remote_founder_retry_ = context_.now + kRefusalLifetime;
+  backoff_end_ = context_.schedule_pass(kRetryInterval / 2);
 }
 
 // The children and joiners have changed since the division began, and siblings are placed in any order.
@@ -158,19 +200,6 @@ void Planner::finish_division(Division& division) {
     return get_distance(find_center(half), division.get_founder_path());
   });
   division.order_moves(nearest != halves.end() ? *nearest : std::vector<DivisionItem>(), allocator_);
-}
-
-// The rest of the failed group follows these joiners, so their sibling replaces that group.
-bool Planner::can_separate_joiners(std::span<const Joiner* const> joiners) const {
-  const Ancestry ancestry = services_.groups.get_ancestry(group_.id);
-  // A sibling for a few nodes takes a slot of the parent, which is scarce once no level can be added.
-  if (group_.level > 1 ||
-      (!ancestry.groups.empty() && !context_.has_parent_level(ancestry.groups.back()->level) &&
-       4 * ancestry.groups.front()->view.free_slot_count <= context_.get_capacity(2)))
-    return false;
-  return std::ranges::all_of(joiners, [&](const Joiner* joiner) {
-    return is_split_repair(*joiner, ancestry) && have_same_last_relay(joiner->path, joiners.front()->path);
-  });
 }
 
 std::vector<DivisionItem> Planner::list_movable_holders() const {
@@ -187,20 +216,15 @@ std::vector<DivisionItem> Planner::list_movable_holders() const {
 }
 
 std::vector<std::vector<DivisionItem>> Planner::select_halves(std::size_t division_count) const {
-  const auto joiners = allocator_.list_unserved_joiners();
-  const bool moves_only_joiners = can_separate_joiners(joiners);
-  auto items = moves_only_joiners ? std::vector<DivisionItem>() : list_movable_holders();
-  for (const Joiner* joiner : joiners) items.push_back({joiner->request.holder, joiner->path, true});
+  auto items = list_movable_holders();
+  for (const Joiner* joiner : allocator_.list_unserved_joiners())
+    items.push_back({joiner->request.holder, joiner->path, true});
 
   const std::size_t capacity = context_.get_capacity(group_.level);
   std::vector<std::vector<DivisionItem>> halves;
   auto excess_count = std::ranges::count_if(items, &DivisionItem::is_joiner);
   while (excess_count > 0 && halves.size() < division_count) {
-    auto half =
-        moves_only_joiners
-            ? std::vector(items.begin(),
-                          items.begin() + std::min(excess_count, static_cast<std::ptrdiff_t>(capacity)))
-            : select_moving_half(context_.self, items, capacity);
+    auto half = select_moving_half(context_.self, items, capacity);
     // A group's slot is not released while any holder below it is absent, so no joiner may wait for one.
     if (group_.level > 1) half = select_half_with_joiner(items, std::move(half), capacity);
     remove_items(items, half);

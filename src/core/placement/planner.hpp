@@ -1,7 +1,8 @@
 // Gets slots for all joiners of a full group at once. Those that nothing in progress will serve get, in
 // order of preference:
 //
-//   a short migration path, unless they arrive in a join burst;
+//   siblings of their own, if they arrive in a join burst;
+//   a short migration path;
 //   new sibling groups, themselves joiners one level up, each of which takes up to half of the children;
 //   a migration path each to a free slot anywhere, if there is no slot for a sibling;
 //   a refusal.
@@ -11,6 +12,7 @@
 
 #include "placement/division.hpp"
 #include "placement/migration_path.hpp"
+#include "placement/overflow_groups.hpp"
 #include "placement/path_search.hpp"
 
 namespace vento {
@@ -28,17 +30,23 @@ class Planner {
   void handle_reply(const ReservationReply& reply, const Path& return_path);
   void handle_reply(const SiblingReply& reply);
   void poll();
-  [[nodiscard]] bool is_idle() const { return divisions_.empty() && paths_.empty(); }
+  [[nodiscard]] bool is_idle() const {
+    return divisions_.empty() && paths_.empty() && overflows_.count_pending() == 0;
+  }
 
  private:
   void poll_paths();
   void poll_divisions();
+  void handle_failure(SiblingProgress progress);
+  /// Returns whether `joiners` are served by OverflowGroups, and founds a further sibling for them if it may.
+  bool serve_burst(std::span<const Joiner* const> joiners);
   void serve_joiners(std::span<const Joiner* const> joiners);
   /// Starts a path for each of `joiners` as free slots are found. Returns false if there is none in
   /// `range`.
   bool find_paths(std::span<const Joiner* const> joiners, PathSearch::Range range);
-  /// Returns whether `joiners` get a sibling of their own, so that no holder has to move.
-  [[nodiscard]] bool can_separate_joiners(std::span<const Joiner* const> joiners) const;
+  [[nodiscard]] bool is_join_burst(std::span<const Joiner* const> joiners, const Ancestry& ancestry) const;
+  /// Returns whether a level above this group has a free slot, or can be added.
+  [[nodiscard]] bool can_found_sibling(const Ancestry& ancestry) const;
   [[nodiscard]] std::vector<DivisionItem> list_movable_holders() const;
   /// Returns what each of up to `division_count` successive divisions would move.
   [[nodiscard]] std::vector<std::vector<DivisionItem>> select_halves(std::size_t division_count) const;
@@ -55,6 +63,7 @@ class Planner {
   std::set<HolderId> busy_children_;
   /// The divisions whose sibling is being placed.
   std::list<Division> divisions_;
+  OverflowGroups overflows_{services_, group_, allocator_};
   /// Nothing new starts before this time.
   Instant backoff_end_{};
   /// Until this time, joiners for which no slot is found are refused at once.

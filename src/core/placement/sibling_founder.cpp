@@ -48,7 +48,8 @@ void SiblingFounder::handle_request(const SiblingRequest& request, const Path& r
                          request.reservation_time,
                          context.now + kSiblingLifetime,
                          group->level,
-                         context.now});
+                         context.now,
+                         request.purpose});
   }
 }
 
@@ -62,9 +63,9 @@ bool SiblingFounder::has_slow_sibling(int level) const {
 
 void SiblingFounder::poll() {
   std::erase_if(siblings_, [&](const Sibling& sibling) { return services_.context.now >= sibling.expiry; });
-  for (auto& [reply, return_path, reservation_time, expiry, level, founding_time] : siblings_) {
+  for (auto& [reply, return_path, reservation_time, expiry, level, founding_time, purpose] : siblings_) {
     if (reply.progress != SiblingProgress::kPending) continue;
-    reply.progress = host_.place_sibling(reply.sibling, reply.division.origin);
+    reply.progress = host_.place_sibling(reply.sibling, reply.division.origin, purpose);
     if (reply.progress == SiblingProgress::kPlaced)
       host_.find_allocator(reply.sibling)->await_first_holder(kSiblingLifetime);
     if (reply.progress != SiblingProgress::kPending) services_.relay.send_message(return_path, reply);

@@ -12,7 +12,7 @@ class SiblingHost {
   /// Founds an empty group of `level`, with no binding, and returns its ID.
   virtual GroupId found_sibling(int level) = 0;
   /// Advances the placement of `sibling` in the parent of `group`, founding that parent if there is none.
-  virtual SiblingProgress place_sibling(GroupId sibling, GroupId group) = 0;
+  virtual SiblingProgress place_sibling(GroupId sibling, GroupId group, GroupPurpose purpose) = 0;
   /// Returns null unless this node coordinates `group`.
   virtual SlotAllocator* find_allocator(GroupId group) = 0;
 };
@@ -31,6 +31,7 @@ class SiblingFounder {
     Instant expiry{};
     int level = 0;
     Instant founding_time{};
+    GroupPurpose purpose{};
   };
 
   void handle_request(const SiblingRequest& request, const Path& return_path);
