@@ -80,6 +80,8 @@ TEST_F(ConfigTest, ErrorsNameTheField) {
       {"location = '45,-181'", "location: expected a latitude"},
       {"location = '45,4,9,2'", "location: expected a latitude"},
       {"interface-rate = 'eth0'", "interface-rate: expected GLOB=NUMBER"},
+      {"lan-interface = 'br-lan\u00a0'", "contains a no-break space"},
+      {"interfaces = ['\u200bwlan0']", "an invisible character"},
       {"announce = 'fd76:1::/32'", "announce: 'fd76:1::/32' is inside the locator"},
       {"announce = '2000::/3'", "announce: '2000::/3' is shorter than /32"},
       {"announce = '2001:db8::/31'", "is shorter than /32"},
@@ -120,7 +122,7 @@ TEST_F(ConfigTest, ErrorsNameTheFlag) {
 TEST_F(ConfigTest, FlagsAndInterfacesComeInAnyOrder) {
   const Config config = load_input("", {"a", "--location", "-4,3", "b", "--open=Yes", "--", "--c"});
   EXPECT_EQ(config.interface_globs, (std::vector<std::string>{"a", "b", "--c"}));
-  EXPECT_EQ(config.location, load_input("location = '-4,3'", {"--open", "a"}).location);
+  EXPECT_EQ(config.location, load_input("location = ' -4 , +3 '", {"--open", "a"}).location);
 }
 
 TEST_F(ConfigTest, WarnsOfAPublicKeyFileAndOfALanOnAMeshInterface) {

@@ -7,6 +7,7 @@
 
 #include "address/announcement.hpp"
 #include "config/key_text.hpp"
+#include "config/text.hpp"
 #include "names/host_name.hpp"
 #include "os/special_prefixes.hpp"
 #include "trust/trust_store.hpp"
@@ -36,11 +37,11 @@ std::uint32_t parse_integer(const std::string& text, std::uint32_t minimum, std:
 
 /// Returns a decimal number of degrees in the units of a Location, counted from `-limit`.
 std::optional<std::uint32_t> parse_degrees(std::string_view text, std::uint32_t limit) {
-  text.remove_prefix(std::min(text.find_first_not_of(' '), text.size()));
   const bool is_negative = text.starts_with('-');
+  if (is_negative || text.starts_with('+')) text.remove_prefix(1);
   const char* const end = text.data() + text.size();
   std::uint32_t degrees = 0;
-  auto [cursor, error] = std::from_chars(text.data() + (is_negative ? 1 : 0), end, degrees);
+  auto [cursor, error] = std::from_chars(text.data(), end, degrees);
   if (error != std::errc() || degrees > limit) return std::nullopt;
   std::uint32_t unit = Location::kUnitsPerDegree;
   std::uint32_t value = degrees * unit;
@@ -54,10 +55,9 @@ std::optional<std::uint32_t> parse_degrees(std::string_view text, std::uint32_t 
 }
 
 Location parse_location(std::string_view text) {
-  const std::size_t comma = text.find(',');
-  const auto latitude = parse_degrees(text.substr(0, comma), 90);
-  const auto longitude =
-      comma == std::string::npos ? std::nullopt : parse_degrees(text.substr(comma + 1), 180);
+  const std::vector<std::string_view> parts = split_and_trim(text, ',');
+  const auto latitude = parse_degrees(parts[0], 90);
+  const auto longitude = parts.size() == 2 ? parse_degrees(parts[1], 180) : std::nullopt;
   if (!latitude || !longitude) {
     throw ConfigError(
         fmt::format("expected a latitude from -90 to 90 and a longitude from -180 to 180, such as "
@@ -133,6 +133,11 @@ Ipv6Prefix parse_announced_prefix(const std::string& text) {
 std::string parse_interface_name(const std::string& text) {
   if (text.find_first_of(" \t\r\n") != std::string::npos)
     throw ConfigError(fmt::format("'{}' contains white space, which no interface name can", text));
+  // Text that is copied from a web page can have these, and the name would then match no interface.
+  for (const char* character : {"\u00a0", "\u200b", "\u200e", "\ufeff"}) {
+    if (text.find(character) != std::string::npos)
+      throw ConfigError(fmt::format("'{}' contains a no-break space or an invisible character", text));
+  }
   return text;
 }
 
