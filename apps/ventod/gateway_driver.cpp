@@ -281,7 +281,7 @@ void GatewayDriver::apply_routes(Instant now) {
     // No notification reports the removal of a nexthop object.
     if (needs_forwarding_) update_carrier_addresses();
     if (std::exchange(needs_forwarding_, false)) ipv4_forwarding_.enable_forwarding();
-    if (pinner_) pinner_->remove_connections();
+    if (pinner_) pinner_->remove_connections(now);
   } catch (const std::system_error& error) {
     logger_.log_warning(error.what());
     repair_time_ = route_retry_time_ = now + kEdgeCheckInterval;

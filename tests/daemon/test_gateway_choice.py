@@ -185,9 +185,21 @@ def test_udp_flows_leave_a_silent_gateway_and_do_not_return(town):
     near_uplink.wait_for_flows(flows)
     drop_tunnel_packets(near_uplink.router)
     far_uplink.wait_for_flows(flows, 10)
+    ruleset = router.run_command("nft list table inet vento_pins").stdout
+    router.network.add_host().run_command("nft -f -", stdin_text=ruleset)
     near_uplink.router.run_command("nft delete table inet test")
     time.sleep(1.5)
     assert all(flow.query_source(5) == far_uplink.addresses[flow.address] for flow in flows)
+
+
+def test_handshakes_that_a_silent_gateway_lost_complete_through_the_next(town):
+    router, host, near_uplink, far_uplink = town
+    drop_tunnel_packets(near_uplink.router)
+    connections = [open_socket(host, server, socket.SOCK_STREAM) for server in SERVERS]
+    for connection, server in zip(connections, SERVERS):
+        connection.setblocking(False)
+        connection.connect_ex((server, PORT))
+    wait_until(lambda: set(list_sources(far_uplink.upstream)) >= set(far_uplink.addresses.values()), 20)
 
 
 def test_udp_flow_gets_a_lease_that_changed_without_a_daemon(town):

@@ -28,6 +28,11 @@ constexpr int kPinnedTranslationPriority = 109;
 constexpr Duration kReleaseDelay = 500ms;
 constexpr std::uint64_t kMinUnansweredCount = 3;
 
+/// The IPv4 flows that have recently sent through the former gateway, without answered TCP connections.
+constexpr const char* kFormerFlowSet = "former_flows";
+constexpr std::uint32_t kMaxFormerFlowCount = 512;
+constexpr Duration kFormerFlowLifetime = 2 * kReleaseDelay;
+
 constexpr const char* kOutputChain = "output";
 constexpr std::array kHookChains{kPreroutingChain, kOutputChain};
 /// For IPv6 and IPv4.
@@ -119,18 +124,24 @@ void queue_ipv4_marks(NftablesTable& table, const GatewaySlots& slots) {
                           .match_connection_status(IPS_CONFIRMED, IPS_CONFIRMED));
   };
   const std::uint32_t former_slot = slots.slot ^ 1;
+  table.queue_dynamic_set(kFormerFlowSet, Ipv4Flow::kKeyType, sizeof(Ipv4Flow), kMaxFormerFlowCount);
   for (const char* chain : kHookChains) {
     // The default route changes after this table, and one segment through the wrong gateway draws a reset.
     mark_slot(match_protocol(add_rule(chain, slots.slot, IP_CT_DIR_ORIGINAL), IPPROTO_TCP), slots,
               slots.slot);
     match_protocol(mark_slot(add_rule(chain, former_slot, IP_CT_DIR_ORIGINAL), slots, former_slot),
                    IPPROTO_UDP)
-        .count_packet(kFormerSentCounters[1]);
+        .count_packet(kFormerSentCounters[1])
+        .record_flow(kFormerFlowSet, kFormerFlowLifetime);
+    match_protocol(add_rule(chain, former_slot, IP_CT_DIR_ORIGINAL), IPPROTO_TCP)
+        .match_connection_status(IPS_SEEN_REPLY, 0)
+        .record_flow(kFormerFlowSet, kFormerFlowLifetime);
   }
   mark_former_reply(add_rule(kPreroutingChain, former_slot, IP_CT_DIR_REPLY), true);
 }
 
-void queue_ipv6_marks(NftablesTable& table, const GatewaySlots& slots, const Ipv6Prefix& stable_prefix) {
+void queue_ipv6_marks(NftablesTable& table, const GatewaySlots& slots, const Ipv6Prefix& stable_prefix,
+                      bool retains_flows) {
   constexpr const char* kTcpChain = "pin_tcp";
   constexpr const char* kUdpChain = "pin_udp";
   const std::uint32_t former_slot = slots.slot ^ 1;
@@ -140,7 +151,11 @@ void queue_ipv6_marks(NftablesTable& table, const GatewaySlots& slots, const Ipv
   for (const std::uint32_t slot : {0, 1})
     mark_slot(table.queue_rule(kTcpChain).match_connection_mark(kSlotBit, slot * kSlotBit), slots, slot);
   table.queue_chain(kUdpChain);
-  mark_slot(table.queue_rule(kUdpChain), slots, former_slot).count_packet(kFormerSentCounters[0]);
+  if (retains_flows) {
+    mark_slot(table.queue_rule(kUdpChain), slots, former_slot).count_packet(kFormerSentCounters[0]);
+  } else {
+    table.queue_rule(kUdpChain).set_connection_mark(kSlotMarks, get_packet_mark(slots.slot));
+  }
 
   const auto add_tcp_rule = [&](const char* chain) {
     return match_protocol(table.queue_rule(chain).match_family(NFPROTO_IPV6), IPPROTO_TCP);
@@ -180,7 +195,7 @@ void queue_bypass_marks(NftablesTable& table, const GatewaySlots& slots, const I
 }
 
 void queue_chains(NftablesTable& table, const ConnectionPinner::State& state,
-                  const ConnectionPinner::Site& site) {
+                  const ConnectionPinner::Site& site, bool retains_ipv6_flows) {
   queue_recording_chains(table, state, site);
   if (std::ranges::none_of(state, has_second_route)) return;
   table.queue_base_chain(kPreroutingChain, NF_INET_PRE_ROUTING, kMarkingPriority);
@@ -195,7 +210,7 @@ void queue_chains(NftablesTable& table, const ConnectionPinner::State& state,
   if (state[0].is_bypassed) {
     queue_bypass_marks(table, state[0], site.stable_prefix);
   } else if (state[0].has_former_gateway) {
-    queue_ipv6_marks(table, state[0], site.stable_prefix);
+    queue_ipv6_marks(table, state[0], site.stable_prefix, retains_ipv6_flows);
   }
 }
 
@@ -218,18 +233,26 @@ ConnectionPinner::ConnectionPinner()
              "cannot keep connections on their gateway (needs CONFIG_NFT_CT, _NAT and _FIB_INET)") {}
 
 void ConnectionPinner::set_state(Instant now, const State& state, const Site& site) {
-  if (state != state_ || site != site_ || (needs_table(state, site) && table_.has_changed())) {
-    const bool had_table = !state_ || !site_ || needs_table(*state_, *site_);
+  for (const bool is_ipv4 : {false, true}) {
+    if (state == state_) {
+      poll_retention(now, is_ipv4);
+    } else {
+      apply_change(is_ipv4, state.at(is_ipv4 ? 1 : 0));
+    }
+  }
+  if (state != state_ || site != site_ || retains_ipv6_flows_ != retentions_[0].has_value() ||
+      (needs_table(state, site) && table_.has_changed())) {
     site_.reset();
+    retains_ipv6_flows_ = retentions_[0].has_value();
     replace_tables(state, site);
-    for (const bool is_ipv4 : {false, true}) apply_change(is_ipv4, state.at(is_ipv4 ? 1 : 0), had_table);
+    // The new table's counters are 0.
+    for (std::optional<Retention>& retention : retentions_) {
+      if (retention) retention->sent_count = retention->received_count = 0;
+    }
     state_ = state;
     site_ = site;
   }
-  for (const bool is_ipv4 : {false, true}) {
-    set_rules(is_ipv4, state.at(is_ipv4 ? 1 : 0).has_former_gateway);
-    poll_retention(now, is_ipv4);
-  }
+  for (const bool is_ipv4 : {false, true}) set_rules(is_ipv4, state.at(is_ipv4 ? 1 : 0).has_former_gateway);
 }
 
 void ConnectionPinner::replace_tables(const State& state, const Site& site) {
@@ -240,46 +263,45 @@ void ConnectionPinner::replace_tables(const State& state, const Site& site) {
     if (needs_table(state, site)) {
       table_.queue_creation();
       queue_fragment_exemption(table_, site.mesh_bridges);
-      queue_chains(table_, state, site);
+      queue_chains(table_, state, site, retains_ipv6_flows_);
     }
     table_.commit_transaction();
     table_.record_content();
   }
   if (std::ranges::any_of(state, has_second_route)) {
-    guard_table_.replace_content([&](NftablesTable& table) { queue_chains(table, state, site); });
+    guard_table_.replace_content(
+        [&](NftablesTable& table) { queue_chains(table, state, site, retains_ipv6_flows_); });
   } else {
     guard_table_.remove_table();
   }
 }
 
-void ConnectionPinner::apply_change(bool is_ipv4, const GatewaySlots& slots, bool had_table) {
+void ConnectionPinner::apply_change(bool is_ipv4, const GatewaySlots& slots) {
   const GatewaySlots previous = state_ ? state_->at(is_ipv4 ? 1 : 0) : slots;
   for (const std::uint32_t lease : previous.ipv4_addresses) {
     if (lease != 0 && std::ranges::count(slots.ipv4_addresses, lease) == 0)
-      queued_removals_.emplace_back([lease] { remove_lease_connections(lease, false); });
+      queued_removals_.emplace_back([lease] { remove_lease_connections(lease); });
   }
   std::optional<Retention>& retention = retentions_.at(is_ipv4 ? 1 : 0);
   const bool is_new_gateway = slots.slot != previous.slot;
-  // What a previous daemon has not released stays. The new table's counters are 0.
-  if (slots.has_former_gateway && !slots.is_drain_overdue &&
-      (!state_ || (is_new_gateway ? slots.is_voluntary : retention.has_value()))) {
-    retention = Retention{};
-  } else if (std::exchange(retention, std::nullopt) || (is_new_gateway && had_table)) {
-    queue_release(is_ipv4, slots);
-  }
+  // Without a former gateway, no chain gives its flows the present slot.
+  if (!is_ipv4 && !slots.has_former_gateway && (retention || (is_new_gateway && previous.has_former_gateway)))
+    queued_removals_.emplace_back(
+        [mark = get_packet_mark(slots.slot ^ 1)] { remove_marked_ipv6_flows(mark); });
+  // What a previous daemon has not released stays.
+  const bool is_retained = slots.has_former_gateway && !slots.is_drain_overdue &&
+                           (!state_ || (is_new_gateway ? slots.is_voluntary : retention.has_value()));
+  retention = is_retained ? std::optional(Retention{}) : std::nullopt;
 }
 
-void ConnectionPinner::queue_release(bool is_ipv4, const GatewaySlots& slots) {
-  const std::uint32_t former_slot = slots.slot ^ 1;
-  if (!is_ipv4) {
-    queued_removals_.emplace_back([former_slot] { remove_marked_ipv6_flows(get_packet_mark(former_slot)); });
-  } else if (const std::uint32_t lease = slots.ipv4_addresses.at(former_slot); lease != 0) {
-    queued_removals_.emplace_back([lease] { remove_lease_connections(lease, true); });
-  }
-}
-
-void ConnectionPinner::remove_connections() {
+void ConnectionPinner::remove_connections(Instant now) {
   for (const auto& remove : std::exchange(queued_removals_, {})) remove();
+  if (!state_ || !state_->at(1).has_former_gateway || retentions_[1] || now < next_flow_read_) return;
+  next_flow_read_ = now + kFormerFlowLifetime / 10;
+  std::vector<Ipv4Flow> flows;
+  for (const Bytes& key : table_.read_elements(kFormerFlowSet))
+    std::memcpy(&flows.emplace_back(), key.data(), std::min(key.size(), sizeof(Ipv4Flow)));
+  release_flows(flows, state_->at(1).ipv4_addresses.at(state_->at(1).slot ^ 1));
 }
 
 void ConnectionPinner::poll_retention(Instant now, bool is_ipv4) {
@@ -291,7 +313,6 @@ void ConnectionPinner::poll_retention(Instant now, bool is_ipv4) {
   if (counts.received_count != retention->received_count) {
     retention = counts;
   } else if (now >= retention->release_time) {
-    queue_release(is_ipv4, state_->at(family));
     retention.reset();
   } else if (counts.sent_count >= retention->sent_count + kMinUnansweredCount) {
     retention->release_time = std::min(retention->release_time, now + kReleaseDelay);

@@ -9,7 +9,8 @@
 //
 // Answered TCP connections stay while their gateway has a slot. The others can survive another public
 // address, so they are *released* to the present gateway if the former one has failed, returns nothing, or
-// has been draining for long.
+// has been draining for long. The table gives a released IPv6 flow the present slot at its next packet. An
+// IPv4 flow needs a new translation, so the table lists it, and the daemon removes its entry.
 #pragma once
 
 #include <set>
@@ -61,12 +62,11 @@ class ConnectionPinner {
 
   ConnectionPinner();
 
-  /// Also restores whatever another program has changed, and finds the connections to release, so call it
-  /// periodically.
+  /// Also restores whatever another program has changed, and decides the release, so call it periodically.
   void set_state(Instant now, const State& state, const Site& site);
-  /// Releases those. Each removal walks the kernel's whole hash table, so call it after the routes have
+  /// Removes the entries of released flows and of ended leases. Call it often, and after the routes have
   /// changed.
-  void remove_connections();
+  void remove_connections(Instant now);
 
  private:
   /// The traffic of a former gateway whose connections are not released.
@@ -78,9 +78,7 @@ class ConnectionPinner {
   };
 
   void replace_tables(const State& state, const Site& site);
-  /// Without `had_table` no connection is recorded, which saves a walk of the kernel's hash table.
-  void apply_change(bool is_ipv4, const GatewaySlots& slots, bool had_table);
-  void queue_release(bool is_ipv4, const GatewaySlots& slots);
+  void apply_change(bool is_ipv4, const GatewaySlots& slots);
   void poll_retention(Instant now, bool is_ipv4);
   void set_rules(bool is_ipv4, bool are_present);
 
@@ -92,7 +90,10 @@ class ConnectionPinner {
   std::optional<Site> site_;
   /// For each IP version.
   std::array<std::optional<Retention>, 2> retentions_;
+  /// The table sends IPv6 UDP flows to the former gateway.
+  bool retains_ipv6_flows_ = false;
   std::vector<std::function<void()>> queued_removals_;
+  Instant next_flow_read_{};
   /// For each IP version, whether the kernel may have the rules.
   std::array<bool, 2> has_rules_{};
 };

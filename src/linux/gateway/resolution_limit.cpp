@@ -18,7 +18,8 @@ void queue_resolution_limit(NftablesTable& table, const EdgePolicy& policy) {
     other_input.match_metadata(NFT_META_IIFNAME, pad_name(policy.lan_interface), NFT_CMP_NEQ);
   match_mesh_interface(other_input, NFT_META_IIFNAME, NFT_CMP_NEQ).set_verdict(NFT_RETURN);
   for (const auto& [set, is_ipv4] : {std::pair{"resolved_ipv6", false}, {"resolved_ipv4", true}}) {
-    table.queue_destination_set(set, is_ipv4, 1U << kDestinationBitCount);
+    table.queue_dynamic_set(set, is_ipv4 ? kIpv4AddressType : kIpv6AddressType, is_ipv4 ? 4 : 16,
+                            1U << kDestinationBitCount);
     table.queue_rule(kLimitChain).record_destination(is_ipv4, set, kResolutionTime).set_verdict(NFT_RETURN);
   }
   table.queue_rule(kLimitChain).drop_packet();

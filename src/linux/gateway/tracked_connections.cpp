@@ -31,9 +31,26 @@ bool has_protocol(const NetlinkAttributes& entry, std::uint8_t protocol) {
   return get_reply_part(entry, CTA_TUPLE_PROTO).get_value<std::uint8_t>(CTA_PROTO_NUM) == protocol;
 }
 
-/// Executes the dump that `client` has queued, and removes the entries for which `is_selected` returns true.
-void remove_dumped_connections(NetlinkClient& client, std::uint8_t family,
-                               const std::function<bool(const NetlinkAttributes&)>& is_selected) {
+bool has_lease(const NetlinkAttributes& entry, std::uint32_t lease) {
+  return get_reply_part(entry, CTA_TUPLE_IP).get_value<std::uint32_t>(CTA_IP_V4_DST) == htonl(lease);
+}
+
+void put_original_tuple(nlmsghdr& message, const Ipv4Flow& flow) {
+  nlattr* tuple = mnl_attr_nest_start(&message, CTA_TUPLE_ORIG);
+  nlattr* addresses = mnl_attr_nest_start(&message, CTA_TUPLE_IP);
+  put_attribute(message, CTA_IP_V4_SRC, flow.source);
+  put_attribute(message, CTA_IP_V4_DST, flow.destination);
+  mnl_attr_nest_end(&message, addresses);
+  nlattr* ports = mnl_attr_nest_start(&message, CTA_TUPLE_PROTO);
+  put_attribute(message, CTA_PROTO_NUM, flow.protocol);
+  put_attribute(message, CTA_PROTO_SRC_PORT, flow.source_port);
+  put_attribute(message, CTA_PROTO_DST_PORT, flow.destination_port);
+  for (nlattr* attribute : {ports, tuple}) mnl_attr_nest_end(&message, attribute);
+}
+
+/// Executes the query that `client` has queued, and removes the entries for which `is_selected` returns true.
+void remove_queried_connections(NetlinkClient& client, std::uint8_t family,
+                                const std::function<bool(const NetlinkAttributes&)>& is_selected) {
   NetlinkClient removal_client(NETLINK_NETFILTER);
   client.send_query([&](const nlmsghdr& reply) {
     const NetlinkAttributes entry(reply, sizeof(nfgenmsg));
@@ -57,11 +74,11 @@ void remove_marked_connections(std::uint32_t mask, std::uint32_t value) {
 void remove_marked_ipv6_flows(std::uint32_t bit) {
   NetlinkClient client(NETLINK_NETFILTER);
   put_mark_filter(queue_connection_request(client, IPCTNL_MSG_CT_GET, AF_INET6, NLM_F_DUMP), bit, bit);
-  remove_dumped_connections(client, AF_INET6,
-                            [](const NetlinkAttributes& entry) { return has_protocol(entry, IPPROTO_UDP); });
+  remove_queried_connections(client, AF_INET6,
+                             [](const NetlinkAttributes& entry) { return has_protocol(entry, IPPROTO_UDP); });
 }
 
-void remove_lease_connections(std::uint32_t lease, bool spares_answered_tcp) {
+void remove_lease_connections(std::uint32_t lease) {
   NetlinkClient client(NETLINK_NETFILTER);
   nlmsghdr& message = queue_connection_request(client, IPCTNL_MSG_CT_GET, AF_INET, NLM_F_DUMP);
   // Before Linux 5.8, the kernel ignores this filter.
@@ -72,12 +89,21 @@ void remove_lease_connections(std::uint32_t lease, bool spares_answered_tcp) {
   nlattr* filter = mnl_attr_nest_start(&message, CTA_FILTER);
   put_attribute(message, CTA_FILTER_REPLY_FLAGS, kDestinationFilterFlag);
   mnl_attr_nest_end(&message, filter);
-  remove_dumped_connections(client, AF_INET, [&](const NetlinkAttributes& entry) {
-    const bool is_answered =
-        (ntohl(entry.get_value<std::uint32_t>(CTA_STATUS).value_or(0)) & IPS_SEEN_REPLY) != 0;
-    return get_reply_part(entry, CTA_TUPLE_IP).get_value<std::uint32_t>(CTA_IP_V4_DST) == htonl(lease) &&
-           !(spares_answered_tcp && is_answered && has_protocol(entry, IPPROTO_TCP));
-  });
+  remove_queried_connections(client, AF_INET,
+                             [&](const NetlinkAttributes& entry) { return has_lease(entry, lease); });
+}
+
+void release_flows(const std::vector<Ipv4Flow>& flows, std::uint32_t lease) {
+  if (flows.empty()) return;
+  NetlinkClient client(NETLINK_NETFILTER);
+  for (const Ipv4Flow& flow : flows) {
+    put_original_tuple(queue_connection_request(client, IPCTNL_MSG_CT_GET, AF_INET), flow);
+    remove_queried_connections(client, AF_INET, [&](const NetlinkAttributes& entry) {
+      const bool is_answered =
+          (ntohl(entry.get_value<std::uint32_t>(CTA_STATUS).value_or(0)) & IPS_SEEN_REPLY) != 0;
+      return has_lease(entry, lease) && !(is_answered && flow.protocol == IPPROTO_TCP);
+    });
+  }
 }
 
 }  // namespace vento

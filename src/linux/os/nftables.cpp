@@ -222,6 +222,20 @@ RuleWriter& RuleWriter::record_destination(bool is_ipv4, const char* set, Durati
   match_family(is_ipv4 ? NFPROTO_IPV4 : NFPROTO_IPV6);
   load_payload(NFT_PAYLOAD_NETWORK_HEADER, is_ipv4 ? offsetof(iphdr, daddr) : offsetof(ip6_hdr, ip6_dst),
                is_ipv4 ? 4 : 16);
+  return update_element(set, lifetime);
+}
+
+RuleWriter& RuleWriter::record_flow(const char* set, Duration lifetime) {
+  match_family(NFPROTO_IPV4);
+  load_payload(NFT_PAYLOAD_NETWORK_HEADER, offsetof(iphdr, saddr), 4, NFT_REG32_00);
+  load_payload(NFT_PAYLOAD_NETWORK_HEADER, offsetof(iphdr, daddr), 4, NFT_REG32_01);
+  load_payload(NFT_PAYLOAD_NETWORK_HEADER, offsetof(iphdr, protocol), 1, NFT_REG32_02);
+  load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, 0, 2, NFT_REG32_03);
+  load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kDestinationPortOffset, 2, NFT_REG32_04);
+  return update_element(set, lifetime);
+}
+
+RuleWriter& RuleWriter::update_element(const char* set, Duration lifetime) {
   start_expression("dynset", {{NFTA_DYNSET_OP, NFT_DYNSET_OP_UPDATE}, {NFTA_DYNSET_SREG_KEY, NFT_REG_1}});
   mnl_attr_put_strz(&message_, NFTA_DYNSET_SET_NAME, set);
   put_attribute(message_, NFTA_DYNSET_TIMEOUT, htobe64(lifetime / 1ms));
@@ -352,8 +366,9 @@ nlmsghdr& NftablesTable::queue_set(const char* name, std::uint32_t key_type, std
   return set;
 }
 
-void NftablesTable::queue_destination_set(const char* name, bool is_ipv4, std::uint32_t max_size) {
-  nlmsghdr& set = queue_set(name, is_ipv4 ? kIpv4AddressType : kIpv6AddressType, is_ipv4 ? 4 : 16, false);
+void NftablesTable::queue_dynamic_set(const char* name, std::uint32_t key_type, std::uint32_t key_size,
+                                      std::uint32_t max_size) {
+  nlmsghdr& set = queue_set(name, key_type, key_size, false);
   put_attribute(set, NFTA_SET_FLAGS, htonl(NFT_SET_TIMEOUT | NFT_SET_EVAL));
   nlattr* description = mnl_attr_nest_start(&set, NFTA_SET_DESC);
   put_attribute(set, NFTA_SET_DESC_SIZE, htonl(max_size));

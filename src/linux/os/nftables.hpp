@@ -33,6 +33,19 @@ inline constexpr std::uint32_t kIpv6AddressType = 8;
 inline constexpr std::uint32_t kMacAddressType = 9;
 inline constexpr std::uint32_t kInterfaceNameType = 41;
 
+/// As nftables concatenates the fields, which are in network byte order.
+struct Ipv4Flow {
+  /// Two addresses, a protocol and two ports.
+  static constexpr std::uint32_t kKeyType =
+      (kIpv4AddressType << 6 | kIpv4AddressType) << 18 | 12 << 12 | 13 << 6 | 13;
+
+  std::uint32_t source = 0;
+  std::uint32_t destination = 0;
+  alignas(4) std::uint8_t protocol = 0;
+  alignas(4) std::uint16_t source_port = 0;
+  alignas(4) std::uint16_t destination_port = 0;
+};
+
 /// Appends the expressions of one rule, which use the first register. The message is complete after every
 /// call. The `operation` of a match is NFT_CMP_EQ or NFT_CMP_NEQ.
 class RuleWriter {
@@ -101,6 +114,8 @@ class RuleWriter {
   /// Adds the destination address to `set`, or renews it there. A packet for which the set has no space ends
   /// the rule.
   RuleWriter& record_destination(bool is_ipv4, const char* set, Duration lifetime);
+  /// The same for the Ipv4Flow of a TCP or UDP packet.
+  RuleWriter& record_flow(const char* set, Duration lifetime);
   /// Lowers the maximum segment size of a TCP SYN. Other packets end the rule.
   RuleWriter& clamp_mss(std::uint16_t size);
   RuleWriter& count_packet(const char* counter);
@@ -117,6 +132,8 @@ class RuleWriter {
   RuleWriter& load_address_type(AddressField field);
   RuleWriter& start_expression(const char* name,
                                std::initializer_list<std::pair<std::uint16_t, std::uint32_t>> fields);
+  /// The key starts at the first register.
+  RuleWriter& update_element(const char* set, Duration lifetime);
   RuleWriter& put_data(std::uint16_t type, const void* data, std::size_t size);
   /// Computes `(register & mask) ^ toggled_bits`.
   RuleWriter& apply_mask(const void* mask, std::uint32_t size,
@@ -154,8 +171,9 @@ class NftablesTable {
   }
   /// `key_type` only tells nft(8) how to display the keys.
   nlmsghdr& queue_set(const char* name, std::uint32_t key_type, std::uint32_t key_size, bool is_host_order);
-  /// Creates a set for RuleWriter::record_destination.
-  void queue_destination_set(const char* name, bool is_ipv4, std::uint32_t max_size);
+  /// Creates a set to which rules add elements.
+  void queue_dynamic_set(const char* name, std::uint32_t key_type, std::uint32_t key_size,
+                         std::uint32_t max_size);
   void queue_set_flush(const char* set);
   /// A `lifetime` of zero is unlimited.
   template <typename Key>
