@@ -19,8 +19,6 @@ constexpr Duration kMaxSampleInterval = 4s;
 constexpr std::size_t kMaxPacketsPerDispatch = 2048;
 /// The neighbors repeat their packets sooner than a slow daemon reads a longer backlog of a flood.
 constexpr Duration kMaxFloodBacklog = 100ms;
-/// Faster trains measure the CPUs of both ends, so equal links would get unequal costs.
-constexpr std::uint32_t kMaxMeasuredRateKbit = 150'000;
 /// Holds about a thousand echo requests.
 constexpr int kEchoBufferSize = 512 << 10;
 

@@ -301,6 +301,7 @@ void Host::handle_carrier_change(InterfaceIndex index) {
 void Host::update_interface(InterfaceIndex index) {
   const ModelInterface& interface = network_.get_port(index_, index).interface;
   InterfaceConfig config = get_interface_config(index_, index);
+  if (interface.get_rate_kbit() > 0) config.port_rate_kbit = kMaxMeasuredRateKbit;
   if (settings_.configures_rates) config.rate_kbit = std::lround(std::ceil(interface.get_rate_kbit()));
   if (settings_.station_rate_error_percent) {
     station_report_interval_ = kMinStationReportInterval;

@@ -75,6 +75,10 @@ enum class TrafficKind : std::uint8_t {
   kLinkPacket,  ///< If the channel does not receive it, a filter explains the silence, and no queue.
 };
 
+/// A host's limit on InterfaceConfig::port_rate_kbit. Faster trains measure the CPUs of both ends, so equal
+/// links would get unequal costs.
+inline constexpr std::uint32_t kMaxMeasuredRateKbit = 150'000;
+
 struct InterfaceConfig {
   InterfaceIndex index = 0;
   /// The host must send from this address: the authentication tag covers it.
