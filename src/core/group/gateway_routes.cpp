@@ -144,6 +144,11 @@ GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4) {
   return view;
 }
 
+std::optional<Prefix> parse_gateway_locator(const Route& route) {
+  return is_details_route(route) ? Prefix::from_ipv6({decode_details(route.detail).locator, 128})
+                                 : std::nullopt;
+}
+
 GatewayId find_prefix_origin(const RouteScope& scope, const Ipv6Prefix& prefix) {
   const Route* route =
       kLocatorSpace.contains(prefix) ? nullptr : scope.find_route(make_gateway_route(prefix, 0).destination);

@@ -19,6 +19,8 @@ Route make_gateway_route(const Ipv6Prefix& prefix, GatewayId gateway_id);
 std::optional<Ipv6Prefix> parse_gateway_route(const Route& route);
 void originate_gateway_routes(RouteScope& scope, const GatewayAnnouncements& announcements);
 GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4);
+/// Returns the locator that `route` announces, or no value if it is another route of a gateway.
+std::optional<Prefix> parse_gateway_locator(const Route& route);
 /// Returns the gateway of the selected route to exactly `prefix`, or 0.
 GatewayId find_prefix_origin(const RouteScope& scope, const Ipv6Prefix& prefix);
 /// `policy` applies to the routes that the node forwards by. Every offer passes, since the packets of a

@@ -255,6 +255,8 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
     is_flushed = collect_updates(neighbor, message.updates);
   state.partial_message_count = is_flushed ? 0 : state.partial_message_count + 1;
   if (is_flushed) message.waves = waves_.take_batch(neighbor);
+  if (is_flushed && message.waves.requests.empty() && message.waves.results.empty())
+    groups_.get_global_routes().collect_shortcuts(neighbor, message.updates);
   for (const WaveRequest& request : message.waves.requests) {
     if (std::ranges::count(message.views, request.group, &GroupView::id) > 0)
       waves_.pause_stub(neighbor, request);

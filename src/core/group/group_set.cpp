@@ -4,6 +4,7 @@
 #include "group/group_health.hpp"
 #include "group/new_roots.hpp"
 #include "group/route_origins.hpp"
+#include "group/shortcuts.hpp"
 #include "routing/permit_table.hpp"
 
 namespace vento {
@@ -416,6 +417,9 @@ void GroupSet::originate_routes() {
     }
   }
   origins.apply_origins(network_routes_);
+  // A router that reboots returns with the same version.
+  if (summary_index_.has_legacy_router()) legacy_router_expiry_ = context_.now + context_.lease_duration;
+  originate_shortcuts(global_routes_, memberships_, !context_.has_reached(legacy_router_expiry_));
 }
 
 bool GroupSet::is_address_expiring(HolderId holder, Duration interval) const {

@@ -177,6 +177,8 @@ class GroupSet : public GroupHierarchy {
   std::uint64_t summary_version_ = 0;
   Instant new_neighbor_time_ = context_.now;
   Instant hub_wait_time_ = Instant::min();
+  /// Until then, the node originates kLegacyDestination.
+  Instant legacy_router_expiry_ = Instant::min();
   std::uint32_t last_handle_ = 0;
   Duration longest_lease_ = context_.lease_duration;
 };

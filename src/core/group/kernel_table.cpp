@@ -2,6 +2,7 @@
 
 #include "group/export_route.hpp"
 #include "group/gateway_routes.hpp"
+#include "group/shortcuts.hpp"
 #include "routing/permit_table.hpp"
 
 namespace vento {
@@ -14,6 +15,30 @@ constexpr auto kGetPrefix = [](const auto& entry) -> const Ipv6Prefix& { return 
 
 /// Returns whether `route` to a child of `parent` is that of an own locator.
 bool is_local(const Prefix& parent, const Route& route) { return parent.level == 1 && route.next_hop == 0; }
+
+/// A working route to a level-1 group stays, since it leads to the nearest member and a shortcut may not.
+bool yields_to_shortcut(const Ipv6Prefix& prefix, bool is_failed) {
+  return prefix.length == 128 || is_failed;
+}
+
+/// Both lists are sorted by prefix.
+std::vector<SelectedRoute> add_shortcuts(std::vector<SelectedRoute> routes,
+                                         std::span<const KernelRoute> shortcuts) {
+  if (shortcuts.empty()) return routes;
+  std::vector<SelectedRoute> merged;
+  merged.reserve(routes.size() + shortcuts.size());
+  auto route = routes.begin();
+  for (const KernelRoute& shortcut : shortcuts) {
+    for (; route != routes.end() && route->route.prefix < shortcut.prefix; ++route) merged.push_back(*route);
+    if (route == routes.end() || route->route.prefix != shortcut.prefix) {
+      merged.push_back({.route = shortcut, .is_shortcut = true});
+    } else if (yields_to_shortcut(shortcut.prefix, route->is_stale || route->is_suspect)) {
+      merged.push_back({.route = shortcut, .scope = (route++)->scope});
+    }
+  }
+  merged.insert(merged.end(), route, routes.end());
+  return merged;
+}
 
 }  // namespace
 
@@ -59,6 +84,19 @@ void KernelTable::append_exports(std::vector<Entry>& entries) const {
 }
 
 std::vector<KernelTable::Entry> KernelTable::compute_routes() const {
+  std::vector<Entry> entries = compute_hierarchy();
+  for (const auto& [prefix, route] : list_shortcuts(groups_.get_global_routes())) {
+    auto entry = std::ranges::lower_bound(entries, prefix, {}, kGetPrefix);
+    if (entry == entries.end() || entry->route.prefix != prefix) {
+      entries.insert(entry, make_entry(prefix, *route, 0));
+    } else if (yields_to_shortcut(prefix, entry->is_suspect)) {
+      *entry = make_entry(prefix, *route, 0);
+    }
+  }
+  return entries;
+}
+
+std::vector<KernelTable::Entry> KernelTable::compute_hierarchy() const {
   std::vector<Entry> entries;
   entries.reserve(entries_.size());
   const RouteScope& global_routes = groups_.get_global_routes();
@@ -88,8 +126,9 @@ void KernelTable::collect_changes(std::vector<KernelRoute>& replaced_routes,
                                   std::vector<Ipv6Prefix>& removed_routes) {
   const bool has_changed = update_entries();
   PermitTable& permits = groups_.get_permits();
-  if (update_locators() || has_changed) {
-    std::vector<SelectedRoute> routes = aggregator_.select_routes(entries_);
+  const bool has_new_shortcuts = update_shortcuts();
+  if (update_locators() || has_changed || has_new_shortcuts) {
+    std::vector<SelectedRoute> routes = add_shortcuts(aggregator_.select_routes(entries_), shortcuts_);
     for (const SelectedRoute& locator : locators_) {
       auto route = std::ranges::lower_bound(routes, locator.route.prefix, {}, kGetPrefix);
       if (route == routes.end() || route->route.prefix != locator.route.prefix) route = routes.emplace(route);
@@ -133,6 +172,17 @@ bool KernelTable::update_entries() {
   if (needs_full_update) update_all_routes();
   context_.has_reached(next_expiry_);
   return has_changed;
+}
+
+bool KernelTable::update_shortcuts() {
+  const RouteScope& global_routes = groups_.get_global_routes();
+  const std::pair input(global_routes.get_shortcut_version(), global_routes.get_peers().size() > 1);
+  if (groups_.is_synchronizing() || std::exchange(shortcut_input_, input) == input) return false;
+  std::vector<KernelRoute> shortcuts;
+  for (const auto& [prefix, route] : list_shortcuts(global_routes))
+    shortcuts.push_back(make_kernel_route(links_, prefix, route->next_hop));
+  shortcuts_.swap(shortcuts);
+  return shortcuts_ != shortcuts;
 }
 
 bool KernelTable::update_locators() {
@@ -285,7 +335,7 @@ bool KernelTable::retain_entry(ForwardingEntry& entry) {
 
 void KernelTable::update_all_routes() {
   next_expiry_ = kNever;
-  const std::vector<Entry> current_entries = compute_routes();
+  const std::vector<Entry> current_entries = compute_hierarchy();
   const std::vector<ForwardingEntry> previous_entries = std::exchange(entries_, {});
   entries_.reserve(current_entries.size());
   std::vector<Entry> exports;

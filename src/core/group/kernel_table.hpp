@@ -28,8 +28,8 @@ class KernelTable {
   void collect_changes(std::vector<KernelRoute>& replaced_routes, std::vector<Ipv6Prefix>& removed_routes);
   /// Returns the current routes, sorted by prefix, without the stale ones.
   [[nodiscard]] std::vector<Entry> compute_routes() const;
-  /// Returns the routes of the last collect_changes, sorted by prefix. Unlike compute_routes, it is also
-  /// valid between an input and the next pass.
+  /// Returns the routes of the last collect_changes, sorted by prefix, without the shortcuts. Unlike
+  /// compute_routes, it is also valid between an input and the next pass.
   [[nodiscard]] const std::vector<ForwardingEntry>& get_entries() const { return entries_; }
   /// Returns whether the kernel forwards to locators by a route that was withdrawn or is only inherited.
   [[nodiscard]] bool has_stale_routes() const {
@@ -53,6 +53,10 @@ class KernelTable {
 
   [[nodiscard]] Entry make_entry(const Ipv6Prefix& prefix, const Route& route, GroupId scope) const;
   void append_exports(std::vector<Entry>& entries) const;
+  /// Returns compute_routes without the shortcuts.
+  [[nodiscard]] std::vector<Entry> compute_hierarchy() const;
+  /// Returns whether the shortcuts have changed.
+  bool update_shortcuts();
   /// Returns whether the entries or the default hops may have changed.
   bool update_entries();
   /// Returns whether the locators of this node have changed.
@@ -90,6 +94,10 @@ class KernelTable {
   std::vector<ForwardingEntry> entries_;
   std::vector<Input> inputs_;
   std::vector<SelectedRoute> locators_;
+  /// Sorted by prefix.
+  std::vector<KernelRoute> shortcuts_;
+  /// Their version, and whether the node has several neighbors.
+  std::pair<std::uint64_t, bool> shortcut_input_;
   std::uint64_t global_version_ = 0;
   /// Sorted. The table is updated as a whole if a child with such a prefix changes.
   std::vector<Ipv6Prefix> export_prefixes_;

@@ -8,6 +8,7 @@ void SummaryIndex::count_summary(const NodeSummary& summary, int count) {
     if (total == 0) counts.erase(key);
   };
   count_key(networks_, summary.network);
+  if (!summary.is_upgraded() && !summary.is_leaf) legacy_router_count_ += count;
   if (summary.boot.founder_rank != 0) count_key(founder_ranks_, summary.boot.founder_rank);
   // A lower value at a leaf is the echo of this node's own.
   if (summary.boot.silence_proximity >= (summary.is_leaf ? kSilenceRadius : 1))

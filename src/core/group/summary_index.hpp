@@ -21,6 +21,8 @@ class SummaryIndex {
   [[nodiscard]] NetworkRank get_greatest_network(NetworkId excluded_id = 0) const;
   /// Returns the lowest founder rank and the highest silence proximity. Both are 0 if no neighbor is booting.
   [[nodiscard]] BootState get_boot_state() const;
+  /// Returns whether a neighbor has version 0.3.0, and is no leaf.
+  [[nodiscard]] bool has_legacy_router() const { return legacy_router_count_ > 0; }
 
  private:
   void count_summary(const NodeSummary& summary, int count);
@@ -29,6 +31,7 @@ class SummaryIndex {
   std::map<NetworkRank, int> networks_;
   std::map<std::uint64_t, int> founder_ranks_;
   std::map<std::uint8_t, int> silence_proximities_;
+  int legacy_router_count_ = 0;
 };
 
 }  // namespace vento

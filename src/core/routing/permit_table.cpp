@@ -128,7 +128,7 @@ void PermitTable::select_routes(std::span<const SelectedRoute> routes,
     has_changed_routes_ |= entry.installed.action == Action::kDrop;
   };
   auto item = entries_.begin();
-  for (const auto& [route, is_local, scope, is_optional, is_stale, is_suspect] : routes) {
+  for (const auto& [route, is_local, scope, is_optional, is_stale, is_suspect, is_shortcut] : routes) {
     for (; item != entries_.end() && item->first <= route.prefix; ++item) {
       if (item->first == route.prefix && !is_stale) break;
       deselect_entry(item->first, item->second, item->first == route.prefix);
@@ -138,6 +138,8 @@ void PermitTable::select_routes(std::span<const SelectedRoute> routes,
       item = entries_.try_emplace(item, route.prefix);
     Entry& entry = (item++)->second;
     entry.scope = scope;
+    if (std::exchange(entry.is_shortcut, is_shortcut) != is_shortcut)
+      changed_prefixes_.push_back(route.prefix);
     if (std::exchange(entry.is_suspect, is_suspect) != is_suspect && entry.is_pending())
       changed_prefixes_.push_back(route.prefix);
     const bool was_withdrawn = std::exchange(entry.is_optional, is_optional) || !entry.is_selected();
@@ -383,8 +385,8 @@ bool PermitTable::lacks_permit(const Ipv6Prefix& prefix) {
   if (item == entries_.end()) return false;
   const Entry& entry = item->second;
   const Peer* peer = entry.selected.peer;
-  return peer != nullptr && entry.installed.peer == nullptr && !entry.is_optional && entry.is_pending() &&
-         peer->state == PeerState::kConnected && !links_.is_suspect(peer->neighbor) &&
+  return peer != nullptr && entry.installed.peer == nullptr && !entry.is_optional && !entry.is_shortcut &&
+         entry.is_pending() && peer->state == PeerState::kConnected && !links_.is_suspect(peer->neighbor) &&
          !context_.has_reached(entry.pending_since + kMoveTimeout);
 }
 
@@ -519,7 +521,7 @@ template <typename Predicate>
 bool PermitTable::has_longer_route(const Ipv6Prefix& prefix, const Predicate& predicate) const {
   for (auto item = entries_.upper_bound(prefix); item != entries_.end() && prefix.contains(item->first);
        ++item) {
-    if (item->second.is_selected() && predicate(item->second)) return true;
+    if (item->second.is_selected() && !item->second.is_shortcut && predicate(item->second)) return true;
   }
   return false;
 }
@@ -547,7 +549,7 @@ Instant PermitTable::get_wait_start(const Entry& entry, Target target, const Enc
       (entry.is_optional || !is_interested_(target.peer->neighbor, 0)))
     return kNever;
   if (entry.is_selected()) {
-    const bool lacks_route = target.peer != nullptr &&
+    const bool lacks_route = !entry.is_shortcut && target.peer != nullptr &&
                              (entry.installed.peer == nullptr || entry.is_obsolete) && !entry.is_yielding &&
                              !links_.is_suspect(target.peer->neighbor) &&
                              (!entry.is_suspect || entry.installed.peer != nullptr);
@@ -574,6 +576,7 @@ Duration PermitTable::get_drain_time(const Entry& entry, const Enclosure& enclos
   }
   if (next_hop != nullptr && enclosure.target.peer == nullptr) return kStaleRouteLifetime;
   if (entry.drain == Drain::kBypassed || (next_hop != nullptr && !is_working(*next_hop))) return {};
+  if (entry.is_shortcut && next_hop != nullptr && links_.get_neighbor(next_hop->neighbor).is_late) return {};
   // Only the node at the end of the previous path needs another route. A request from each node would cost
   // far more than the withdrawal itself. A member of the group selects the next holder of its former locator,
   // unless the whole group has moved.
@@ -709,7 +712,7 @@ void PermitTable::answer_requests(const Ipv6Prefix& prefix, Entry& entry) {
 
 void PermitTable::offer_permits(const Ipv6Prefix& prefix, Entry& entry, std::span<Peer* const> peers) {
   // A hub that used a leaf for a whole group would end the exemption of all its routes.
-  if (peers.empty() || !entry.is_selected() ||
+  if (peers.empty() || !entry.is_selected() || entry.is_shortcut ||
       (entry.installed.action == Action::kDrop && neighbors_.size() == 1))
     return;
   const std::optional<Rank> rank = entry.select_rank(kInfiniteRank, kOfferStep);

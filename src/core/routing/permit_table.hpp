@@ -192,6 +192,8 @@ class PermitTable {
     /// It drops the packets until its first permit. See copy_permits.
     bool is_copy = false;
     bool is_suspect = false;
+    /// As of the latest selection.
+    bool is_shortcut = false;
 
     [[nodiscard]] bool is_selected() const { return selected.action != Action::kNone; }
     [[nodiscard]] bool is_pending() const { return pending_since != kNever; }

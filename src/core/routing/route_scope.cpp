@@ -26,8 +26,18 @@ bool is_minor_change(std::uint64_t advertised_cost, std::uint64_t cost) {
   return higher < to_fine_cost(kStallPenalty, 0) && (higher - lower) * kToleranceDivisor < lower;
 }
 
+constexpr std::size_t kRouteOverhead = 22;
+
+std::size_t estimate_wire_size(const Route& route) {
+  return kRouteOverhead + route.path.size() * sizeof(Incarnation);
+}
+
 bool needs_route(const RouteScope::Peer& peer, const Route& route) {
   if (route.destination.kind == DestinationKind::kGateway) return peer.needs_gateways;
+  if (route.destination.kind == DestinationKind::kShortcut)
+    return route.destination == kLegacyDestination
+               ? peer.export_filter == ExportFilter::kAll
+               : (route.gateway_mask & peer.gateway_mask) != 0 && route.is_short();
   if (route.destination.kind != DestinationKind::kExport) return true;
   return peer.export_filter == ExportFilter::kGroups ? !route.is_exported_locator
                                                      : peer.export_filter != ExportFilter::kNone;
@@ -44,7 +54,7 @@ bool can_advertise(const std::optional<Route>& route, const RouteScope::Peer& pe
 
 bool is_locator_prefix(Destination destination) {
   using enum DestinationKind;
-  return destination.kind == kChild || destination.kind == kNetwork || destination.kind == kExport;
+  return destination.kind == kChild || destination.kind == kNetwork || destination.kind >= kExport;
 }
 
 bool needs_admission(Destination destination) {
@@ -83,6 +93,7 @@ bool RouteScope::set_peer(NeighborId neighbor, std::uint32_t handle) {
                                    .route_size = route_size,
                                    .preceding_query = last_query_};
   if (is_advertising_) start_advertising(neighbor, peer);
+  has_outdated_gateway_masks_ |= is_retained;
   return true;
 }
 
@@ -126,6 +137,8 @@ void RouteScope::set_export_filter(NeighborId neighbor, ExportFilter filter) {
   const Peer previous{.incarnation = peer.incarnation,
                       .export_filter = std::exchange(peer.export_filter, filter)};
   if (!peer.dirty.empty() && std::exchange(peer.is_deferred, false)) links_.request_transmission(neighbor);
+  has_outdated_gateway_masks_ |= has_gateway_;
+  if (find_route(kLegacyDestination) != nullptr) mark_dirty(neighbor, peer, kLegacyDestination, true);
   for (const Route* route : list_routes(DestinationKind::kExport)) {
     const bool was_advertised = can_advertise(*route, previous);
     if (was_advertised != can_advertise(*route, peer))
@@ -176,7 +189,8 @@ void RouteScope::enable_advertising() {
 
 void RouteScope::start_advertising(NeighborId neighbor, Peer& peer) {
   for (const auto& [destination, entry] : entries_) {
-    if (can_advertise(entry->best, peer)) peer.dirty.try_emplace(destination, false);
+    if (destination.kind != DestinationKind::kShortcut && can_advertise(entry->best, peer))
+      peer.dirty.try_emplace(destination, false);
   }
   links_.request_transmission(neighbor);
 }
@@ -215,7 +229,7 @@ std::size_t RouteScope::get_route_size(const Route& route) {
 void RouteScope::request_refreshes() {
   has_refused_routes_ = false;
   for (auto& [neighbor, peer] : peers_) {
-    if (entries_.size() < peer.refresh_threshold) {
+    if (count_destinations() < peer.refresh_threshold) {
       peer.refresh_threshold = 0;
       peer.is_refresh_due = true;
       links_.request_batched_transmission(neighbor);
@@ -243,12 +257,17 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
     if (route.is_withdrawn) acknowledge_withdrawal(peer->second, route.destination.id);
   }
   std::ranges::move(update.exports, back_inserter(update.routes));
+  std::ranges::move(update.shortcuts, back_inserter(update.routes));
   for (Route& route : update.routes) {
     const Destination destination = route.destination;
     const bool is_usable = !route.is_withdrawn && !contains(route.path, context_.self);
     if (!entries_.contains(destination) && !is_usable) continue;
-    if (const auto limit = get_destination_limit(route);
-        entries_.size() >= limit && !entries_.contains(destination)) {
+    if (destination.kind == DestinationKind::kShortcut) {
+      if (entries_.size() - count_destinations() >= kMaxShortcuts && destination != kLegacyDestination &&
+          !entries_.contains(destination))
+        continue;
+    } else if (const auto limit = get_destination_limit(route);
+               entries_.size() >= limit && count_destinations() >= limit && !entries_.contains(destination)) {
       peer->second.refresh_threshold =
           std::max<std::uint16_t>(peer->second.refresh_threshold, limit - kRefreshMargin);
       has_refused_routes_ = true;
@@ -316,9 +335,9 @@ void RouteScope::admit_destination(Destination destination) {
 }
 
 void RouteScope::admit_exports(const std::function<bool(const Route&)>& is_needed) {
-  for (auto item = entries_.rbegin(); item != entries_.rend() && item->first.kind >= DestinationKind::kExport;
-       ++item) {
-    if (item->first.kind != DestinationKind::kExport || item->second->is_admitted) continue;
+  for (auto item = entries_.rbegin() + static_cast<std::ptrdiff_t>(entries_.size() - count_destinations());
+       item != entries_.rend() && item->first.kind == DestinationKind::kExport; ++item) {
+    if (item->second->is_admitted) continue;
     const bool has_needed_path = std::ranges::any_of(item->second->candidates, [&](const Route& candidate) {
       return !candidate.is_overlapping &&
              is_needed({.destination = candidate.destination,
@@ -327,6 +346,11 @@ void RouteScope::admit_exports(const std::function<bool(const Route&)>& is_neede
     });
     if (has_needed_path) admit_destination(item->first);
   }
+}
+
+std::size_t RouteScope::count_destinations() const {
+  if (entries_.empty() || entries_.rbegin()->first < kLegacyDestination) return entries_.size();
+  return entries_.index_of(entries_.lower_bound(kLegacyDestination));
 }
 
 RouteScope::Entry* RouteScope::find_entry(Destination destination) const {
@@ -354,6 +378,7 @@ RouteScope::Metric RouteScope::get_metric(const Route& candidate, const Peer& pe
 void RouteScope::update_candidate(Destination destination, Entry& entry, NeighborId neighbor,
                                   const Route* candidate) {
   if (!entry.best || entry.best->next_hop == neighbor || held_.contains(destination) ||
+      destination.kind == DestinationKind::kShortcut ||
       (candidate != nullptr && get_metric(*candidate, peers_.at(neighbor)) < get_metric(*entry.best)))
     select_route(destination, entry);
 }
@@ -366,10 +391,10 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   const auto origin = std::ranges::find(origins_, destination, &Route::destination);
   const Route* selected = origin == origins_.end() ? nullptr : &*origin;
   // A former origin has no stale next hop to forward to during a hold, so any path is better than none.
-  // That of an export has the group's own routes.
+  // That of an export or a shortcut has the group's own routes.
   const bool is_export = destination.kind == DestinationKind::kExport;
   const bool is_child = destination.kind == DestinationKind::kChild;
-  if (selected == nullptr && entry.best && previous_hop == 0 && !is_export &&
+  if (selected == nullptr && entry.best && previous_hop == 0 && destination.kind < DestinationKind::kExport &&
       !(is_child && previous_metric == 0))
     entry.feasible_metric = kInfiniteMetric;
   // A member that leaves a child raises its cost first. Otherwise the whole child is giving up the position.
@@ -504,7 +529,9 @@ void RouteScope::end_origination(std::uint32_t origination, const Route* route, 
   for (auto& [neighbor, peer] : peers_) {
     // Only a leaf filters exports, and it has no path besides the selected one.
     const bool may_have_path =
-        peer.export_filter == ExportFilter::kAll || (is_selected && needs_route(peer, *route));
+        route->destination > kLegacyDestination
+            ? needs_route(peer, *route)
+            : peer.export_filter == ExportFilter::kAll || (is_selected && needs_route(peer, *route));
     if (may_have_path && neighbor != source)
       append_origination(peer.ended_originations, kMaxUnsentOriginations);
   }
@@ -516,17 +543,36 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
   const auto [cost, cost_discount] = split_fine_cost(fine_cost);
   const bool has_same_hop = best != nullptr && entry.best && best->next_hop == entry.best->next_hop &&
                             best->value == entry.best->value && is_suspect == entry.best->is_suspect;
-  const bool has_same_path = has_same_hop && best->path == entry.best->path &&
-                             best->detail == entry.best->detail &&
+  // Among equal paths, each node may select one that is not meant for its gateway.
+  std::uint64_t gateway_mask = best != nullptr ? best->gateway_mask : 0;
+  if (destination.kind == DestinationKind::kShortcut) {
+    for (const Route& candidate : entry.candidates) gateway_mask |= candidate.gateway_mask;
+  }
+  const bool has_same_path = has_same_hop && gateway_mask == entry.best->gateway_mask &&
+                             best->path == entry.best->path && best->detail == entry.best->detail &&
                              best->is_overlapping == entry.best->is_overlapping &&
                              (best->next_hop == 0 || best->origination == entry.best->origination);
   if (has_same_path && fine_cost == entry.best->get_fine_cost()) return;
-  if (!has_same_path || !is_minor_change(entry.advertised_cost, fine_cost)) {
+  std::optional<Route> replacement;
+  if (best != nullptr) {
+    replacement = *best;
+    replacement->cost = cost;
+    replacement->cost_discount = cost_discount;
+    replacement->is_suspect = is_suspect;
+    replacement->gateway_mask = gateway_mask;
+  }
+  const bool is_gateway = destination.kind == DestinationKind::kGateway;
+  const bool changes_shortcut = (is_gateway || destination.kind == DestinationKind::kShortcut) &&
+                                (!has_same_hop || best->detail != entry.best->detail ||
+                                 replacement->is_short() != entry.best->is_short());
+  shortcut_version_ += changes_shortcut ? 1 : 0;
+  has_outdated_gateway_masks_ |= changes_shortcut && is_gateway;
+  if (!has_same_path || changes_shortcut || !is_minor_change(entry.advertised_cost, fine_cost)) {
     entry.advertised_cost = static_cast<std::uint32_t>(std::min<Metric>(fine_cost, UINT32_MAX));
     const bool can_defer = is_deferrable(destination, entry, best, metric);
     for (auto& [neighbor, peer] : peers_) {
       const bool was_advertised = can_advertise(entry.best, peer);
-      if (was_advertised || (best != nullptr && can_advertise(*best, peer)))
+      if (was_advertised || can_advertise(replacement, peer))
         mark_dirty(neighbor, peer, destination, was_advertised, can_defer);
     }
   }
@@ -544,10 +590,7 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
     end_origination(std::exchange(origination, 0), &*entry.best);
   if (is_origin && origination == 0) origination = static_cast<std::uint32_t>(context_.random.draw_id());
   if (best != nullptr) {
-    entry.best = *best;
-    entry.best->cost = cost;
-    entry.best->cost_discount = cost_discount;
-    entry.best->is_suspect = is_suspect;
+    entry.best = std::move(replacement);
     if (is_origin) entry.best->origination = origination;
   } else {
     entry.is_released = contains(ended_originations_, entry.best->origination);
@@ -612,6 +655,11 @@ bool RouteScope::is_deferrable(Destination destination, const Entry& entry, cons
 void RouteScope::mark_dirty(NeighborId neighbor, Peer& peer, Destination destination, bool was_advertised,
                             bool is_deferrable) {
   if (!is_advertising_) return;
+  if (destination.kind == DestinationKind::kShortcut) {
+    if (peer.dirty_shortcuts.empty()) links_.request_batched_transmission(neighbor);
+    peer.dirty_shortcuts.insert(destination);
+    return;
+  }
   if (peer.dirty.empty() || peer.is_deferred) {
     peer.is_deferred = is_deferrable && is_stub(neighbor, peer);
     if (!peer.is_deferred) links_.request_batched_transmission(neighbor);
@@ -641,9 +689,18 @@ void RouteScope::remove_entry(Destination destination) {
   }
 }
 
+Route RouteScope::make_advertisement(Destination destination, const Peer& peer) const {
+  const Route* best = find_route(destination);
+  if (best == nullptr || !can_advertise(*best, peer))
+    return {.destination = destination, .is_withdrawn = true};
+  Route route = *best;
+  route.gateway_mask &= peer.gateway_mask;
+  route.cost = add_costs(route.cost, destination == kAnchorDestination ? anchor_penalty_ : transit_penalty_);
+  return route;
+}
+
 bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size,
                                  bool may_delay_children) {
-  constexpr std::size_t kRouteOverhead = 22;
   const auto found = peers_.find(neighbor);
   if (!is_advertising_ || found == peers_.end() || found->second.handle == kRetainedHandle) return true;
   Peer& peer = found->second;
@@ -676,16 +733,8 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   update.routes.reserve(std::min(peer.dirty.size(), kRouteBatchSize / kRouteOverhead));
   while (!is_flushed() && size < kRouteBatchSize) {
     const Destination destination = take_dirty_destination(peer);
-    const Route* best = find_route(destination);
     auto& routes = destination.kind == DestinationKind::kExport ? update.exports : update.routes;
-    if (best != nullptr && can_advertise(*best, peer)) {
-      Route& route = routes.emplace_back(*best);
-      route.cost =
-          add_costs(route.cost, route.destination == kAnchorDestination ? anchor_penalty_ : transit_penalty_);
-    } else {
-      routes.push_back({.destination = destination, .is_withdrawn = true});
-    }
-    size += kRouteOverhead + routes.back().path.size() * sizeof(Incarnation);
+    size += estimate_wire_size(routes.emplace_back(make_advertisement(destination, peer)));
   }
   if (is_flushed()) {
     if (peer.dirty.empty()) peer.dirty.shrink_to_fit();
@@ -697,6 +746,39 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   if (is_flushed() || !update.routes.empty() || !update.exports.empty() || !update.ended_originations.empty())
     updates.push_back(std::move(update));
   return is_flushed();
+}
+
+void RouteScope::collect_shortcuts(NeighborId neighbor, std::vector<ScopeUpdate>& updates) {
+  const auto found = peers_.find(neighbor);
+  if (found == peers_.end() || found->second.dirty_shortcuts.empty() || !has_exchange(neighbor)) return;
+  Peer& peer = found->second;
+  auto update = std::ranges::find(updates.rbegin(), updates.rend(), peer.handle, &ScopeUpdate::handle);
+  ScopeUpdate& target = update != updates.rend() ? *update : updates.emplace_back(ScopeUpdate{peer.handle});
+  if (target.ended_originations.size() + peer.ended_originations.size() <= kMaxEndedOriginations)
+    std::ranges::copy(std::exchange(peer.ended_originations, {}), back_inserter(target.ended_originations));
+  auto next = peer.dirty_shortcuts.begin();
+  for (std::size_t size = 0; next != peer.dirty_shortcuts.end() && size < kRouteBatchSize; ++next)
+    size += estimate_wire_size(target.shortcuts.emplace_back(make_advertisement(*next, peer)));
+  peer.dirty_shortcuts.erase(peer.dirty_shortcuts.begin(), next);
+}
+
+void RouteScope::update_gateway_masks() {
+  const std::vector<const Route*> gateways = list_routes(DestinationKind::kGateway);
+  has_gateway_ = !gateways.empty();
+  NeighborMap<std::uint64_t> masks;
+  for (const Route* route : gateways) {
+    if (route->is_short()) masks[route->next_hop] |= std::uint64_t{1} << route->value % 64;
+  }
+  for (auto& [neighbor, peer] : peers_) {
+    const auto mask = peer.export_filter == ExportFilter::kAll ? masks.find(neighbor) : masks.end();
+    const std::uint64_t previous_mask =
+        std::exchange(peer.gateway_mask, mask != masks.end() ? mask->second : 0);
+    if (previous_mask == peer.gateway_mask) continue;
+    for (const Route* route : list_routes(DestinationKind::kShortcut)) {
+      if ((route->gateway_mask & (previous_mask ^ peer.gateway_mask)) != 0)
+        mark_dirty(neighbor, peer, route->destination, false);
+    }
+  }
 }
 
 void RouteScope::poll() {
@@ -719,6 +801,7 @@ void RouteScope::poll() {
     }
   }
   if (has_refused_routes_) request_refreshes();
+  if (std::exchange(has_outdated_gateway_masks_, false)) update_gateway_masks();
 }
 
 const Route* RouteScope::find_route(Destination destination) const {
@@ -751,7 +834,7 @@ bool RouteScope::is_released(Destination destination) const {
 }
 
 bool RouteScope::has_export_overflow() const {
-  return entries_.size() + kRefreshMargin >= kOptionalDestinationLimit &&
+  return count_destinations() + kRefreshMargin >= kOptionalDestinationLimit &&
          !list_routes(DestinationKind::kExport).empty();
 }
 

@@ -30,13 +30,14 @@
 namespace vento {
 
 enum class DestinationKind : std::uint8_t {
-  kChild,    ///< `id` is a position and `value` its holder. Every member of the child originates it.
-  kNetwork,  ///< `id` is a network ID and `value` its class, such as kLargeNetwork. Global scope only.
-  kGateway,  ///< See group/gateway_routes.hpp. Global scope only.
-  kVoter,    ///< `id` is an incarnation and `value` a VoterState.
-  kAnchor,   ///< The coordinator, over paths that avoid connectivity identities where possible.
-  kUnused,   ///< Reserved.
-  kExport,   ///< A prefix inside a split group. See group/export_route.hpp.
+  kChild,     ///< `id` is a position and `value` its holder. Every member of the child originates it.
+  kNetwork,   ///< `id` is a network ID and `value` its class, such as kLargeNetwork. Global scope only.
+  kGateway,   ///< See group/gateway_routes.hpp. Global scope only.
+  kVoter,     ///< `id` is an incarnation and `value` a VoterState.
+  kAnchor,    ///< The coordinator, over paths that avoid connectivity identities where possible.
+  kUnused,    ///< Reserved.
+  kExport,    ///< A prefix inside a split group. See group/export_route.hpp.
+  kShortcut,  ///< See group/shortcuts.hpp. Global scope only.
 };
 
 /// A small network that is not published. Earlier versions treat it as kSmallNetwork.
@@ -50,6 +51,13 @@ struct Destination {
 
   auto operator<=>(const Destination&) const = default;
 };
+
+/// Each neighbor of a router with version 0.3.0 originates it. No node uses shortcuts while it has this
+/// route.
+inline constexpr Destination kLegacyDestination{DestinationKind::kShortcut};
+/// The cost of one link of 256 kbit/s, which limits a path far more than the hierarchy does.
+inline constexpr std::uint32_t kMaxShortcutCost = 500;
+inline constexpr std::size_t kMaxShortcuts = 512;
 
 struct Route {
   Destination destination;
@@ -69,19 +77,23 @@ struct Route {
   bool is_overlapping = false;
   /// See kCostScale.
   std::uint8_t cost_discount = 0;
+  /// Of a kShortcut: the gateways that it is passed on to. Each has the bit of its ID modulo 64.
+  std::uint64_t gateway_mask = 0;
   /// Not on the wire. 0 if this node originates the route.
   NeighborId next_hop = 0;
 
   bool operator==(const Route&) const = default;
   /// Returns whether the route is suspect, or leads to a part that does not own the prefix.
   [[nodiscard]] bool is_last_resort() const { return is_suspect || cost >= kFallbackCost; }
+  /// Returns whether the path works, and is cheap enough for a shortcut.
+  [[nodiscard]] bool is_short() const { return !is_suspect && cost < kMaxShortcutCost; }
   [[nodiscard]] std::uint64_t get_fine_cost() const { return to_fine_cost(cost, cost_discount); }
   [[nodiscard]] bool is_valid() const {
     return cost <= kMaxCost && cost_discount < (cost == 0 ? 1 : kCostScale) &&
            path.size() <= kMaxPathLength && detail.size() <= 64;
   }
   VENTO_FIELDS(destination.kind, destination.id, cost, value, path, detail, is_withdrawn, origination,
-               is_suspect, is_exported_locator, is_overlapping, cost_discount)
+               is_suspect, is_exported_locator, is_overlapping, cost_discount, gateway_mask)
 };
 
 /// The exports that a node asks its neighbors for. See select_export_filter.
@@ -114,10 +126,12 @@ struct ScopeUpdate {
   std::vector<std::uint64_t> drained_exports;
   /// Marks the sender as version 0.3.0, which sends it with `is_complete`.
   std::optional<UnusedChildren> unused_children;
+  /// The kShortcut routes, which version 0.3.0 must not pass on.
+  std::vector<Route> shortcuts;
 
   [[nodiscard]] bool is_valid() const { return ended_originations.size() <= kMaxEndedOriginations; }
   VENTO_FIELDS(handle, routes, is_complete, query, answer, kReservedField, ended_originations,
-               requests_refresh, exports, drained_exports, unused_children)
+               requests_refresh, exports, drained_exports, unused_children, shortcuts)
 };
 
 template <typename Value>
@@ -141,8 +155,12 @@ class RouteScope {
     bool is_suspect = false;
     ExportFilter export_filter = ExportFilter::kAll;
     bool needs_gateways = true;
+    /// The gateways to which the peer is the next hop. See Route::gateway_mask.
+    std::uint64_t gateway_mask = 0;
     /// The destinations to send, each with whether the peer has a route to it from this node.
     boost::container::flat_map<Destination, bool> dirty;
+    /// The same for the shortcuts, which no other route and no wave waits for.
+    boost::container::flat_set<Destination> dirty_shortcuts;
     /// The memory of the peer's routes in bytes, as if no other peer shared their entries.
     std::size_t route_size = 0;
     /// After a route of the peer was refused, the number of destinations below which it fits. Otherwise 0.
@@ -226,6 +244,8 @@ class RouteScope {
   /// Appends pending updates and adds their size to `size`. Returns false if some did not fit.
   bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size,
                        bool may_delay_children = false);
+  /// Appends pending shortcuts to the update of this scope in `updates`, or to a new one.
+  void collect_shortcuts(NeighborId neighbor, std::vector<ScopeUpdate>& updates);
   void poll();
   /// Returns the positions of the children whose next hop, holder or suspicion has changed since the last
   /// call.
@@ -279,6 +299,9 @@ class RouteScope {
   [[nodiscard]] std::uint64_t get_forwarding_version() const { return forwarding_version_; }
   /// The same for the exports.
   [[nodiscard]] std::uint64_t get_export_version() const { return export_version_; }
+  /// Changes whenever the next hop, `detail` or Route::is_short of a gateway or a shortcut does.
+  [[nodiscard]] std::uint64_t get_shortcut_version() const { return shortcut_version_; }
+  [[nodiscard]] bool has_gateway() const { return has_gateway_; }
   /// Returns whether the scope has exports, and so many destinations that members may refuse further ones.
   [[nodiscard]] bool has_export_overflow() const;
 
@@ -356,6 +379,11 @@ class RouteScope {
                   bool is_deferrable = false);
   /// Removes and returns the next destination to send to `peer`, which must have one.
   Destination take_dirty_destination(Peer& peer) const;
+  /// Returns the route to `destination` as `peer` gets it, which may be a withdrawal.
+  [[nodiscard]] Route make_advertisement(Destination destination, const Peer& peer) const;
+  /// Returns the number of destinations other than shortcuts.
+  [[nodiscard]] std::size_t count_destinations() const;
+  void update_gateway_masks();
   void remove_entry(Destination destination);
   void remove_retained_routes(NeighborId neighbor);
   static std::size_t get_route_size(const Route& route);
@@ -388,8 +416,11 @@ class RouteScope {
   std::uint64_t version_ = 0;
   std::uint64_t forwarding_version_ = 0;
   std::uint64_t export_version_ = 0;
+  std::uint64_t shortcut_version_ = 0;
   PositionSet changed_children_;
   boost::container::flat_set<std::uint64_t> advertised_networks_;
+  bool has_gateway_ = false;
+  bool has_outdated_gateway_masks_ = false;
   bool is_yielding_ = false;
   bool has_refused_routes_ = false;
   bool is_advertising_ = false;

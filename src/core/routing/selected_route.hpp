@@ -20,6 +20,8 @@ struct SelectedRoute {
   bool is_stale = false;
   /// A link of the path is suspect, so a first permit may never arrive.
   bool is_suspect = false;
+  /// The enclosing route delivers the same packets, so nothing waits for this one.
+  bool is_shortcut = false;
 
   bool operator==(const SelectedRoute&) const = default;
 };
