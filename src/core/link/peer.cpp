@@ -74,10 +74,9 @@ bool Peer::receive_packet(Instant now, Instant arrived_at, const PacketFields& f
     damper_.release_peer();
   }
   if (now < damper_.get_release_time()) return false;
-  if (provenance.fits_session || !session_) {
-    remote_pace_.record_packet(now, fields.retry_interval);
-    interface_->record_retry_interval(now, fields.retry_interval);
-  }
+  // A rebooted hub can prove nothing yet. A forged interval only delays retries, as a replayed one does.
+  remote_pace_.record_packet(now, fields.retry_interval);
+  interface_->record_retry_interval(now, fields.retry_interval);
   // Two ends that refuse each other must not answer each challenge with another.
   const bool is_refused_again = provenance.credentials && provenance.proof == Proof::kNone && attempt_ &&
                                 credentials_.get_rejection_reason() &&
