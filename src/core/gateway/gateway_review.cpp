@@ -126,7 +126,9 @@ GatewayId GatewayReview::find_better_gateway(Instant now) const {
   for (const auto& [id, candidate] : candidates_) {
     const bool is_recent =
         candidate.report_time != Instant{} && now < candidate.report_time + kReportLifetime;
-    if (id == gateway_ || !candidate.cost || (id != former_gateway_ && !may_displace) ||
+    if (id == gateway_ || !candidate.cost ||
+        (id != former_gateway_ && !may_displace &&
+         (uses_former_gateway(now) || !is_distant(*present.cost, *candidate.cost))) ||
         (is_recent && is_draining(id)) || now < candidate.hold_end ||
         (!must_leave && (now < candidate.stable_time || (is_recent && !candidate.is_proven()))))
       continue;

@@ -160,6 +160,17 @@ TEST_F(GatewayReviewTest, FlowsLeaveAFormerGatewayAfterFiveMinutesOfItsDrain) {
   EXPECT_TRUE(is_overdue_after(1min, true));
 }
 
+TEST_F(GatewayReviewTest, ClientBehindASlowLinkDisplacesAnIdleFormerGateway) {
+  gateways[1].cost = 500;
+  gateways[3].has_offer = false;
+  add_homes(1, 1);
+  homes[0].input.former_gateway = 3;
+  homes[0].input.has_former_traffic = true;
+  EXPECT_EQ(run_for(10min), 0);
+  homes[0].input.has_former_traffic = false;
+  EXPECT_EQ(run_for(1min), 1);
+}
+
 TEST_F(GatewayReviewTest, ReasonNeedsNoPoll) {
   add_homes(1, 1);
   homes[0].review.set_gateway(now, 1);

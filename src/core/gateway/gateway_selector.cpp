@@ -108,6 +108,7 @@ void GatewaySelector::clear_suspicion() {
   next_probe_ = {};
   has_refused_ = is_bypassed_ = false;
   alternatives_.clear();
+  refusing_ids_.clear();
 }
 
 Duration GatewaySelector::get_timeout() const { return kTrafficTimeout + 2 * round_trip_; }
@@ -155,18 +156,35 @@ std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
     failure_time_ = std::max(failure_time_, now + get_timeout());
   if (failure_time_ != kNever) silence_start_ = std::min(silence_start_, now);
   if (now >= failure_time_) handle_failure(now, input);
-  std::vector<GatewayId> targets = list_probe_targets(now);
-  if (is_queued && targets.size() > 1) targets = {select_single_alternative(now), gateway_};
+  std::vector<GatewayId> targets = list_probe_targets(now, input);
+  if (is_queued && targets.size() > 1) {
+    const std::vector<GatewayId> ids = list_eligible_gateways(now, input);
+    const std::int64_t turn = std::max<std::int64_t>((now - selection_time_) / kMaxRoundTrip - 1, 0);
+    targets = {ids[turn % ids.size()], gateway_};
+  }
   if (input.has_sent && poll_standby(now) && !has_gateway(targets, standby_)) targets.push_back(standby_);
   if (poll_former_gateway(now, input.has_sent, is_new_epoch) && !has_gateway(targets, former_gateway_.id))
     targets.push_back(former_gateway_.id);
   return targets;
 }
 
-GatewayId GatewaySelector::select_single_alternative(Instant now) const {
+std::vector<GatewayId> GatewaySelector::list_eligible_gateways(Instant now, const Input& input) const {
   std::vector<GatewayId> ids = candidates_;
   std::erase(ids, gateway_);
-  return ids[std::max<std::int64_t>((now - selection_time_) / kMaxRoundTrip - 1, 0) % ids.size()];
+  // Near gateways may be slow because all clients of a failed one arrive at once. Those clients give up in
+  // turn.
+  if (failure_time_ != kNever &&
+      now >= failure_time_ + kIdleTimeout * static_cast<int>(256 + nonce_ % 1024) / 256)
+    return ids;
+  std::uint32_t min_cost = UINT32_MAX;
+  for (const auto& [id, cost] : input.costs) {
+    if (id == gateway_ ? input.is_first_contact && !is_confirmed() : !has_gateway(refusing_ids_, id))
+      min_cost = std::min(min_cost, cost);
+  }
+  std::erase_if(ids, [&](GatewayId id) {
+    return input.costs.contains(id) && is_distant(input.costs.at(id), min_cost);
+  });
+  return ids;
 }
 
 Duration GatewaySelector::get_standby_delay() const {
@@ -233,7 +251,8 @@ void GatewaySelector::observe_traffic(Instant now, const Input& input) {
 }
 
 void GatewaySelector::handle_failure(Instant now, const Input& input) {
-  for (const GatewayId id : candidates_) {
+  const std::vector<GatewayId> eligible_ids = list_eligible_gateways(now, input);
+  for (const GatewayId id : eligible_ids) {
     const auto found = alternatives_.find(id);
     if (found == alternatives_.end() || now > found->second.last_reply_time + get_timeout()) continue;
     if (!has_refused_ && now < found->second.first_reply_time + kSearchLeadTime / 2 + round_trip_) continue;
@@ -245,7 +264,7 @@ void GatewaySelector::handle_failure(Instant now, const Input& input) {
   }
   // The routes confirm the failure, and the hop-by-hop route needs no answer from behind a lossy path.
   if (!is_ipv4_ && is_confirmed() && !has_refused_ && !has_gateway(candidates_, gateway_) &&
-      has_gateway(candidates_, input.routed_gateway.value_or(0)) &&
+      has_gateway(eligible_ids, input.routed_gateway.value_or(0)) &&
       now >= std::max(failure_time_, offer_change_time_) + kMaxRoundTrip) {
     replace_gateway(now, input.routed_gateway.value_or(0), 0);
     return;
@@ -260,7 +279,7 @@ void GatewaySelector::handle_failure(Instant now, const Input& input) {
   if (!is_bypassed_) end_session(now);
 }
 
-std::vector<GatewayId> GatewaySelector::list_probe_targets(Instant now) {
+std::vector<GatewayId> GatewaySelector::list_probe_targets(Instant now, const Input& input) {
   if (failure_time_ == kNever) {
     if (now < next_renewal_) return {};
     // Traffic arrives, so an unanswered renewal is no failure.
@@ -273,14 +292,13 @@ std::vector<GatewayId> GatewaySelector::list_probe_targets(Instant now) {
   next_retry_ = now + get_retry_interval();
   next_probe_ = now + std::min((now - std::max(failure_time_, offer_change_time_)) / kProbeBackoffDivisor,
                                has_refused_ ? renewal_interval_ : kUnlistedRenewalInterval);
-  std::vector<GatewayId> targets = is_searching ? list_alternatives(now) : std::vector<GatewayId>();
+  std::vector<GatewayId> targets =
+      is_searching ? list_alternatives(now, list_eligible_gateways(now, input)) : std::vector<GatewayId>();
   targets.push_back(gateway_);
   return targets;
 }
 
-std::vector<GatewayId> GatewaySelector::list_alternatives(Instant now) {
-  std::vector<GatewayId> ids = candidates_;
-  std::erase(ids, gateway_);
+std::vector<GatewayId> GatewaySelector::list_alternatives(Instant now, std::vector<GatewayId> ids) {
   // The other gateways would need a key agreement with each client of a busy one.
   if (is_gateway_busy() && has_gateway(ids, standby_) && now < failure_time_ + kSearchLeadTime)
     ids = {standby_};
@@ -356,7 +374,12 @@ bool GatewaySelector::handle_reply(Instant now, GatewayId sender, const SessionM
   }
   if (sender == former_gateway_.id) former_gateway_.has_accepted = is_accepted;
   if (sender != gateway_) {
-    if (!is_accepted || failure_time_ == kNever || !has_gateway(candidates_, sender)) return false;
+    if (failure_time_ == kNever || !has_gateway(candidates_, sender)) return false;
+    std::erase(refusing_ids_, sender);
+    if (!is_accepted) {
+      refusing_ids_.push_back(sender);
+      return false;
+    }
     Alternative& alternative = alternatives_[sender];
     if (now > alternative.last_reply_time + get_timeout()) alternative.first_reply_time = now;
     alternative.last_reply_time = now;

@@ -51,6 +51,8 @@ class GatewaySelector {
     std::size_t epoch = 0;
     /// The gateway announces its locator, and has yet to answer the directory's query there.
     bool is_first_contact = false;
+    /// Of the offers.
+    std::map<GatewayId, std::uint32_t> costs;
   };
 
   struct FormerGateway {
@@ -94,6 +96,8 @@ class GatewaySelector {
   [[nodiscard]] bool is_idle() const { return state_ == State::kIdle; }
   /// Returns 0 if the selector is idle.
   [[nodiscard]] GatewayId get_gateway() const { return gateway_; }
+  /// Returns 0 before the first probe of a standby.
+  [[nodiscard]] GatewayId get_standby() const { return standby_; }
   [[nodiscard]] bool is_confirmed() const { return state_ == State::kConfirmed; }
   /// Returns whether the gateway refuses or is silent, and no other one has answered.
   [[nodiscard]] bool has_failed(Instant now) const { return now >= failure_time_ && !is_bypassed_; }
@@ -131,11 +135,12 @@ class GatewaySelector {
   bool handle_refusal(Instant now, bool is_temporary);
   [[nodiscard]] bool is_former_gateway_usable(Instant now) const;
   void clear_suspicion();
-  std::vector<GatewayId> list_probe_targets(Instant now);
-  /// Returns the other gateways to probe.
-  std::vector<GatewayId> list_alternatives(Instant now);
-  /// Returns one other gateway, and the next one every few seconds. There must be one.
-  [[nodiscard]] GatewayId select_single_alternative(Instant now) const;
+  /// Returns the other candidates, nearest first. It omits the distant ones while a near one may still
+  /// answer.
+  [[nodiscard]] std::vector<GatewayId> list_eligible_gateways(Instant now, const Input& input) const;
+  std::vector<GatewayId> list_probe_targets(Instant now, const Input& input);
+  /// Returns those of the eligible `ids` to probe.
+  std::vector<GatewayId> list_alternatives(Instant now, std::vector<GatewayId> ids);
   [[nodiscard]] Duration get_standby_delay() const;
   /// Returns true if a probe of `standby_` is due.
   bool poll_standby(Instant now);
@@ -188,6 +193,8 @@ class GatewaySelector {
   bool has_refused_ = false;
   bool is_bypassed_ = false;
   std::map<GatewayId, Alternative> alternatives_;
+  /// The other gateways that have refused during the current suspicion.
+  std::vector<GatewayId> refusing_ids_;
   std::size_t search_count_ = 0;
 };
 

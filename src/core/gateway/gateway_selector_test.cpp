@@ -100,6 +100,25 @@ TEST_F(GatewaySelectorTest, LeavesASilentGatewayWithoutAnOfferAlthoughTheAnswers
   EXPECT_EQ(selector.get_former_gateway().id, 1U);
 }
 
+TEST_F(GatewaySelectorTest, AsksAGatewayBehindASlowLinkOnlyAfterTheNearOnesHaveFailed) {
+  input.candidates = {1, 2, 3};
+  input.costs = {{1, 20}, {2, 40}, {3, 540}};
+  accepting = {3};
+  run_for(10s);
+  EXPECT_EQ(request_counts[3], 0);
+  run_for(5s);
+  EXPECT_EQ(selector.get_gateway(), 3U);
+}
+
+TEST_F(GatewaySelectorTest, TakesAGatewayBehindASlowLinkAtOnceIfTheNearOnesRefuse) {
+  input.candidates = {1, 2, 3};
+  input.costs = {{1, 20}, {2, 40}, {3, 540}};
+  accepting = {3};
+  refusing = {2};
+  run_for(2s);
+  EXPECT_EQ(selector.get_gateway(), 3U);
+}
+
 TEST_F(GatewaySelectorTest, StaysWhenANearerGatewayAppears) {
   input = {.candidates = {2}, .routed_gateway = 2, .has_sent = true};
   run_for(10min);

@@ -61,7 +61,8 @@ GatewaySelector::Input SessionClient::make_selector_input(Instant now, const Tra
           .epoch = endpoint_.compute_epoch() ^ view.epochs[selector_.get_gateway()] ^
                    view.epochs[selector_.get_former_gateway().id],
           .is_first_contact = details_.contains(selector_.get_gateway()) &&
-                              std::ranges::count(unresolved_ids_, selector_.get_gateway()) != 0};
+                              std::ranges::count(unresolved_ids_, selector_.get_gateway()) != 0,
+          .costs = view.costs};
 }
 
 void SessionClient::poll(Instant now, const ClientInput& input, GatewayView view) {

@@ -21,6 +21,13 @@ inline constexpr Duration kFormerGatewayProbeInterval = 20s;
 inline constexpr Duration kMinRenewalInterval = 5s;
 inline constexpr Duration kMaxRenewalInterval = 120s;
 
+/// Returns whether a path of `cost` is longer than one of `other_cost` by a link of 1 Mbit/s or less. Such a
+/// link cannot carry the clients of a gateway.
+inline bool is_distant(std::uint64_t cost, std::uint64_t other_cost) {
+  constexpr std::uint64_t kSlowLinkCost = 128;
+  return cost >= 2 * other_cost + kSlowLinkCost;
+}
+
 enum class SessionMessageKind : std::uint8_t { kRequest, kAcceptance, kRefusal };
 
 /// What a client uses the gateway for. Version 0.3.0 does not say, and so counts as kSelected.
