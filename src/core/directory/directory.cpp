@@ -23,6 +23,19 @@ Directory::Directory(Context& context, LinkLayer& links, const GroupSet& groups,
   });
 }
 
+void Directory::restore_state(const StoredDirectoryState& state) {
+  endpoint_.keys.restore_tickets(state.tickets);
+  announcer_.restore_count(state.correspondent_count, !is_key_origin_confirmed_);
+}
+
+void Directory::persist_ticket(StableId id) {
+  if (endpoint_.keys.persist_ticket(id)) context_.request_pass();
+}
+
+StoredDirectoryState Directory::get_stored_state() const {
+  return {endpoint_.keys.get_persistent_tickets(), announcer_.get_stored_count()};
+}
+
 void Directory::adopt_route(const Ipv6Prefix& prefix, const Ipv6Address& locator) {
   const std::optional<StableId> id = parse_stable_id(prefix.address);
   if (!id || !is_locator_address(locator) || !resolver_.adopt_route(*id, locator))
@@ -101,6 +114,7 @@ void Directory::handle_message(DirectMessage message, Transport transport) {
   if (message.publication_token != 0) publisher_.handle_acknowledgment(message.publication_token);
   // An answer may carry the reverse query, whose requester is then already resolved.
   if (message.answer) handle_answer(message);
+  if (message.queue_notice) resolver_.handle_queue_notice(*message.queue_notice);
   if (message.acknowledgment) move_notifier_.handle_acknowledgment(*message.acknowledgment);
   // The host may have no ingress filter either, so only replies to this node's messages count.
   if (!endpoint_.signer.is_address_active()) return;
@@ -223,6 +237,7 @@ void Directory::observe_groups() {
     if (std::exchange(group_versions_[level - 1], version) != version) schedule_placement();
   }
   observe_networks();
+  announcer_.observe_routes(groups_.get_global_routes());
   locator_monitor_.handle_route_change();
 }
 
@@ -241,12 +256,12 @@ std::uint32_t Directory::count_movers(const Prefix& locator) const {
 
 void Directory::enter_network(NetworkId network_id) {
   clone_search_timer_.set_network_id(network_id);
-  if (is_key_stored_) recovery_.start_searches();
+  if (is_key_stored_) recovery_.start_searches(2 * announcer_.get_contact_period());
   if (is_key_stored_ && !is_key_origin_confirmed_ &&
       endpoint_.signer.get_uptime(context_.now) < kMaxRecoveryUptime)
     endpoint_.tentative_end = context_.now + kTentativePeriod;
   // After a partition, the correspondents that this node searches for are searching for it too.
-  is_publication_urgent_ |= resolver_.restart_lookups();
+  is_publication_urgent_ |= resolver_.restart_lookups(true);
   network_id_ = network_id;
 
   std::uint32_t previous_node_count = 0;
@@ -330,6 +345,7 @@ void Directory::replace_key(const LocatorRecord& clone_record) {
 void Directory::set_key(const NodeKey& key) {
   endpoint_.signer.set_key(key);
   endpoint_.keys.clear();
+  announcer_.cancel_notice();
   endpoint_.tentative_end = {};
   clone_detector_.forget_clones();
   // Only a query under the new key makes the correspondent report its moves to this node.
@@ -379,8 +395,10 @@ DirectoryOutput Directory::poll() {
       next_republication_ != kNever)
     next_republication_ = context_.now + context_.random.add_jitter(kRepeatDelay);
   poll_clone_searches();
-  for (const Correspondent& correspondent : std::exchange(endpoint_.proven_correspondents, {}))
-    publisher_.add_correspondent(correspondent);
+  if (!recovery_.is_waiting()) {
+    for (const Correspondent& correspondent : std::exchange(endpoint_.proven_correspondents, {}))
+      publisher_.add_correspondent(correspondent);
+  }
   publisher_.poll();
   recovery_.poll();
   move_notifier_.poll();
@@ -390,6 +408,7 @@ DirectoryOutput Directory::poll() {
   }
   locator_monitor_.poll();
   resolver_.poll();
+  if (announcer_.update_stored_count()) context_.request_pass();
   endpoint_.counters.search_count += endpoint_.searches.size();
   for (const Query& query : std::exchange(endpoint_.searches, {})) search_router_.start_search(query);
   handle_searches();

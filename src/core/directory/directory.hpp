@@ -8,8 +8,10 @@
 #include "directory/locator_monitor.hpp"
 #include "directory/move_notifier.hpp"
 #include "directory/publisher.hpp"
+#include "directory/reboot_announcer.hpp"
 #include "directory/replica_store.hpp"
 #include "directory/search_router.hpp"
+#include "directory/stored_state.hpp"
 
 namespace vento {
 
@@ -28,6 +30,10 @@ class Directory {
 
   /// Reports that the previous daemon of this kernel wrote the state file, which is thus no new copy.
   void confirm_key_origin() { is_key_origin_confirmed_ = true; }
+  /// Call after confirm_key_origin, with the get_stored_state of the previous daemon.
+  void restore_state(const StoredDirectoryState& state);
+  /// Adds the ticket of the gateway `id` to get_stored_state.
+  void persist_ticket(StableId id);
 
   // Inputs from the host, which polls the node afterwards.
   void adopt_route(const Ipv6Prefix& prefix, const Ipv6Address& locator);
@@ -59,6 +65,9 @@ class Directory {
   [[nodiscard]] StableId get_id() const { return endpoint_.signer.get_id(); }
   [[nodiscard]] const RecordSigner& get_signer() const { return endpoint_.signer; }
   [[nodiscard]] std::size_t get_correspondent_count() const { return resolver_.get_correspondent_count(); }
+  /// Read these two in every pass.
+  [[nodiscard]] StoredDirectoryState get_stored_state() const;
+  [[nodiscard]] std::optional<RebootNotice> get_reboot_notice() const { return announcer_.get_notice(); }
   [[nodiscard]] DirectoryStatus get_status() const;
 
  private:
@@ -100,6 +109,7 @@ class Directory {
   CloneDetector clone_detector_{endpoint_};
   CloneSearchTimer clone_search_timer_{context_};
   CorrespondentRecovery recovery_{context_, resolver_, move_notifier_, clone_detector_};
+  RebootAnnouncer announcer_{endpoint_, resolver_};
   bool is_key_stored_;
   bool is_key_origin_confirmed_ = false;
   /// The next poll publishes without waiting for the routes to settle.

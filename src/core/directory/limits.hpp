@@ -49,7 +49,7 @@ inline constexpr int kQueueMarginFactor = 6;
 inline constexpr Duration kMaxQueueMargin = 1200ms;
 /// Attempts that arrive closer together were held up by a queue, and share one answer.
 inline constexpr Duration kMinAnswerInterval = 100ms;
-/// Further answers to one nonce are signed, because a router with version 0.3.0 relays no tagged one.
+/// Further answers to one nonce are also signed, because a router with version 0.3.0 relays no tagged one.
 inline constexpr int kMaxTaggedAnswerCount = 4;
 /// Limits those signatures. An overloaded node gets repetitions from all its requesters.
 inline constexpr RateLimiter kRepeatedSignatureRate{100ms, 8};
@@ -166,8 +166,12 @@ inline constexpr Duration kRecoveryPeriod = kCorrespondentLifetime + kMaxConfirm
 inline constexpr Duration kRecoveryUpdateDelay = 1s;
 /// A later search of a node for its own address is only one for clones.
 inline constexpr Duration kMaxRecoveryUptime = 5min;
-/// Between the first queries to two recovered correspondents, so that a thousand do not overflow a queue.
-inline constexpr Duration kRecoverySpacing = 200us;
+/// Between the first queries of two recovered correspondents, so that thousands do not overflow a queue.
+inline constexpr Duration kRecoverySpacing = 450us;
+/// A node with this many correspondents announces its reboot to the whole mesh.
+inline constexpr std::uint32_t kMinBusyCorrespondentCount = 256;
+/// One in this many receivers of such a notice reports the former locator as that of a possible clone.
+inline constexpr std::uint64_t kCloneHintSampleSize = 16;
 
 // Clones.
 /// A proven incarnation has one and a half round trips plus this margin to answer, up to the maximum, before
@@ -209,6 +213,8 @@ inline constexpr Duration kMaxCloneRepeatDelay = 64 * kCloneRepeatDelay;
 /// The first attempts that cross a slow link although their owner may be on this side.
 inline constexpr RateLimiter kSlowLinkFirstAttemptRate{1s, 16};
 inline constexpr RateLimiter kSearchRate{20ms, 256};
+/// The repetitions of queries to a known locator. A node that reads its answers late must not send more.
+inline constexpr RateLimiter kRepeatedQueryRate{5ms, 128};
 inline constexpr RateLimiter kCorrespondentDatagramRate{10ms, 128};
 inline constexpr RateLimiter kFinalConfirmRate{100ms, 8};
 inline constexpr RateLimiter kErrorRate{10ms, 128};

@@ -163,6 +163,15 @@ struct ReverseQuery {
   VENTO_FIELDS(nonce, attempt, timestamp, has_ticket)
 };
 
+/// The query with `nonce` waits at `owner` for about `delay`, or has to be repeated then.
+struct QueueNotice {
+  StableId owner = 0;
+  std::uint64_t nonce = 0;
+  Duration delay{};
+
+  VENTO_FIELDS(owner, nonce, delay)
+};
+
 struct DirectMessage {
   std::optional<Query> query;
   std::optional<LocatorRecord> answer;
@@ -185,6 +194,7 @@ struct DirectMessage {
   /// With `tagged_answer`: a ticket for the receiver to keep, and one that the receiver has issued.
   std::optional<Ticket> issued_ticket;
   std::optional<Ticket> returned_ticket;
+  std::optional<QueueNotice> queue_notice;
 
   [[nodiscard]] bool is_bare_query() const { return query && get_answered_nonce() == 0; }
   /// Returns 0 if the message has no answer.
@@ -194,7 +204,7 @@ struct DirectMessage {
   }
   VENTO_FIELDS(query, answer, update, acknowledgment, clone_hint, echoed_timestamp, correspondents,
                correspondents_owner, publication_token, is_tentative, tagged_answer, tagged_update,
-               reverse_query, issued_ticket, returned_ticket, kReservedField)
+               reverse_query, issued_ticket, returned_ticket, kReservedField, queue_notice)
 };
 
 /// A datagram that the daemons pass along their routes to `locator`.

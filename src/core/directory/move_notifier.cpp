@@ -25,7 +25,7 @@ void MoveNotifier::start_updates(bool has_changed_network, std::uint32_t mover_c
     if (is_translatable && resolver_.is_in_block(id, *block_move) && endpoint_.keys.has_key(id) &&
         !unacknowledged.contains(id)) {
       skipped_ids_.insert(id);
-    } else {
+    } else if (resolver_.has_exchanged_records(id)) {
       add_correspondent(id, context_.now);
     }
   }
@@ -141,12 +141,12 @@ void MoveNotifier::update_drain_hold() {
 void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingUpdate& update) {
   update.is_responsive |= resolver_.is_responsive(id);
   DirectMessage message;
-  // The receiver may have lost the pairwise key in a restart, so repetitions are signed.
-  if (update.sent_count == 0 && endpoint_.keys.has_key(id)) {
+  // The receiver may have lost the pairwise key in a restart, so repetitions are signed. It may also be
+  // overloaded, so they keep the tag, unless a slow link limits their rate.
+  const bool has_key = endpoint_.keys.has_key(id);
+  if (has_key && (update.sent_count == 0 || !resolver_.is_behind_slow_link(id)))
     message.tagged_update = endpoint_.keys.tag_record(id, endpoint_.signer.get_record(), false);
-  } else {
-    message.update = endpoint_.signer.get_record();
-  }
+  if (!has_key || update.sent_count > 0) message.update = endpoint_.signer.get_record();
   // A requester that has lost the answer cannot accept any update.
   if (update.sent_count > 1) resolver_.repeat_answer(id, message);
   Transport transport = update.sent_count >= kFirstRelayedAttempt ? Transport::kBoth : Transport::kDatagram;

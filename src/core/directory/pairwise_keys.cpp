@@ -52,6 +52,7 @@ void PairwiseKeys::release_key(StableId id) {
 
 void PairwiseKeys::clear() {
   peers_.clear();
+  persistent_tickets_.clear();
   released_ids_ = {};
 }
 
@@ -113,7 +114,18 @@ std::optional<Ticket> PairwiseKeys::issue_ticket(StableId receiver) const {
 
 std::optional<Ticket> PairwiseKeys::find_ticket(StableId issuer) const {
   const auto peer = peers_.find(issuer);
-  return peer == peers_.end() ? std::nullopt : peer->second.ticket;
+  if (peer != peers_.end() && peer->second.ticket) return peer->second.ticket;
+  const auto stored = std::ranges::find(persistent_tickets_, issuer, &StoredTicket::issuer);
+  return stored == persistent_tickets_.end() ? std::nullopt : std::optional(stored->ticket);
+}
+
+bool PairwiseKeys::persist_ticket(StableId issuer) {
+  const std::optional<Ticket> ticket = find_ticket(issuer);
+  if (!ticket || std::ranges::count(persistent_tickets_, StoredTicket{issuer, *ticket}) != 0) return false;
+  if (persistent_tickets_.size() >= kMaxPersistentTicketCount)
+    persistent_tickets_.erase(persistent_tickets_.begin());
+  persistent_tickets_.push_back({issuer, *ticket});
+  return true;
 }
 
 }  // namespace vento

@@ -41,6 +41,14 @@ struct TaggedRecord {
   VENTO_FIELDS(public_key, owner, incarnation, sequence, locator, nonce, uptime, tag, interval_factor)
 };
 
+struct StoredTicket {
+  StableId issuer = 0;
+  Ticket ticket{};
+
+  bool operator==(const StoredTicket&) const = default;
+  VENTO_FIELDS(issuer, ticket)
+};
+
 class PairwiseKeys {
  public:
   /// With more keys, their agreement after a restart would take a router about a second.
@@ -75,6 +83,13 @@ class PairwiseKeys {
   /// `issuer` must have a key.
   void store_ticket(StableId issuer, const Ticket& ticket) { peers_.at(issuer).ticket = ticket; }
   [[nodiscard]] std::optional<Ticket> find_ticket(StableId issuer) const;
+  /// Makes the ticket of `issuer` one of get_persistent_tickets, and returns true if it is new there.
+  bool persist_ticket(StableId issuer);
+  void restore_tickets(std::vector<StoredTicket> tickets) { persistent_tickets_ = std::move(tickets); }
+  /// Returns the tickets that the host stores, oldest first.
+  [[nodiscard]] const std::vector<StoredTicket>& get_persistent_tickets() const {
+    return persistent_tickets_;
+  }
 
   [[nodiscard]] bool has_key(StableId id) const { return peers_.contains(id); }
   /// Counts the calls of add_key that needed public-key operations.
@@ -82,6 +97,8 @@ class PairwiseKeys {
 
  private:
   static constexpr std::size_t kMaxReleasedKeyCount = 2048;
+  /// A gateway and its standby for each IP version.
+  static constexpr std::size_t kMaxPersistentTicketCount = 4;
 
   struct Peer {
     PublicKey public_key{};
@@ -93,6 +110,7 @@ class PairwiseKeys {
   std::map<StableId, Peer> peers_;
   /// Oldest first.
   FairQueue<bool, StableId> released_ids_;
+  std::vector<StoredTicket> persistent_tickets_;
   std::uint64_t agreement_count_ = 0;
 };
 

@@ -161,6 +161,39 @@ TEST_F(PairwiseKeysTest, RestartedServerNeedsNoAgreementWhicheverEndAsksFirst) {
     EXPECT_EQ(node->endpoint.keys.get_agreement_count(), 0U);
 }
 
+TEST_F(PairwiseKeysTest, StoredTicketSavesTheAgreementAfterBothEndsHaveRebooted) {
+  add_other_clients();
+  deliver_search();
+  exchange_datagrams(server, client);
+  EXPECT_TRUE(client.endpoint.keys.persist_ticket(server.id));
+  EXPECT_FALSE(client.endpoint.keys.persist_ticket(server.id));
+  TestNode rebooted_client(1, 7);
+  TestNode rebooted_server(2, 8);
+  rebooted_client.endpoint.keys.restore_tickets(client.endpoint.keys.get_persistent_tickets());
+  rebooted_client.resolver.route_id(server.id, make_locator(8));
+  exchange_datagrams(rebooted_client, rebooted_server);
+  EXPECT_EQ(rebooted_server.resolver.resolve_id(client.id).locator, make_locator(7));
+  EXPECT_EQ(rebooted_server.endpoint.keys.get_agreement_count(), 0U);
+}
+
+TEST_F(PairwiseKeysTest, RepeatedUpdateCountsByItsTagOrByItsSignature) {
+  deliver_search();
+  exchange_datagrams(server, client);
+  server.move_to(4);
+  server.poll();
+  const auto repetition =
+      decode_message<DirectMessage>(server.poll(2 * kUpdateRetryInterval).datagrams.at(0).payload);
+  TestNode restarted(1, 7);
+  for (TestNode* receiver : {&client, &restarted}) {
+    DirectMessage message = repetition.value_or(DirectMessage{});
+    receiver->resolver.expand_tagged_fields(message, Transport::kDatagram);
+    const LocatorRecord update = message.update.value_or(LocatorRecord{});
+    EXPECT_EQ(update.locator, make_locator(4));
+    EXPECT_EQ(update.tagged_owner, receiver == &client ? server.id : 0);
+    EXPECT_TRUE(receiver->endpoint.verify_record(update));
+  }
+}
+
 TEST_F(PairwiseKeysTest, TicketOpensOnlyForItsHolder) {
   add_other_clients();
   deliver_search();

@@ -61,7 +61,8 @@ void Resolver::handle_user_packet(ByteSpan packet, Duration age) {
   if (entry == nullptr || (!entry->locator && !entry->lookup)) {
     reject_packet(packet);
   } else if (entry->locator) {
-    install_route(*id, *entry);
+    // Only a packet that has arrived after the route shows that another program has removed it.
+    if (entry->route_expiry == kNever || context_.now - age >= entry->route_time) install_route(*id, *entry);
     endpoint_.output.packets.emplace_back(packet.begin(), packet.end());
   } else {
     // A reply from the Internet is for a router that is about to open its session, and to query this node.
@@ -209,28 +210,49 @@ void Resolver::observe_key_change(const Query& query) {
 
 void Resolver::handle_query(const Query& query) {
   observe_key_change(query);
-  const bool needs_agreement =
-      query.requester_key && !query.ticket && !endpoint_.keys.has_key(query.requester);
-  if (!needs_agreement ||
-      (waiting_queries_.empty() && endpoint_.keys.get_agreement_count() == polled_agreement_count_)) {
+  if (!query.requester_key || endpoint_.keys.has_key(query.requester) ||
+      contact_queue_.try_admit_query(query)) {
     answer_query(query);
-  } else if (waiting_queries_.size() < kMaxUnresolvedAddresses ||
-             waiting_queries_.contains(query.requester)) {
-    waiting_queries_.try_push(false, query.requester) = {query, context_.now + kLookupTimeout};
-  } else {
-    endpoint_.overloads.record_overload(context_.now, "the queue of first contacts is full");
+    return;
   }
+  if (contact_queue_.is_full())
+    endpoint_.overloads.record_overload(context_.now, "the queue of first contacts is full");
+  const Duration delay = contact_queue_.push_query(query);
+  if (delay > kLookupRetryInterval / 2)
+    endpoint_.send_datagram(query.requester_locator,
+                            {.queue_notice = QueueNotice{query.target, query.nonce, delay}});
 }
 
-// One agreement per poll lets the host read the cheap messages, which finish the contacts that have begun.
-void Resolver::answer_waiting_query() {
-  while (!waiting_queries_.empty()) {
-    const auto [query, expiry] = waiting_queries_.pop_next().value;
-    if (context_.now < expiry && query.target == endpoint_.signer.get_id()) {
-      answer_query(query);
-      return;
-    }
-  }
+void Resolver::handle_queue_notice(const QueueNotice& notice) {
+  const auto found = entries_.find(notice.owner);
+  if (found == entries_.end() || !found->second.lookup || found->second.nonce != notice.nonce) return;
+  Entry& entry = found->second;
+  entry.lookup->is_queued = true;
+  // The notice has no tag, so it cannot prolong a lookup without end.
+  postpone_lookup(entry, std::min(context_.now + notice.delay * 5 / 4 + kLookupRetryInterval,
+                                  entry.lookup->start_time + kNonceLifetime));
+}
+
+void Resolver::handle_reboot(const RebootNotice& notice) {
+  const auto found = entries_.find(notice.owner);
+  if (found == entries_.end() || found->second.incarnation == notice.incarnation ||
+      !is_locator_address(notice.locator))
+    return;
+  Entry& entry = found->second;
+  start_lookup(entry, notice.locator);
+  entry.lookup->is_hint_current = true;
+  const auto count = std::clamp<std::uint32_t>(notice.correspondent_count, 1, kMaxCorrespondents);
+  entry.lookup->attempt_count = 0;
+  entry.lookup->answer_delay = kRecoverySpacing * count / 4;
+  postpone_lookup(entry,
+                  context_.now + kRecoverySpacing * static_cast<int>(context_.random.draw_below(count)));
+}
+
+void Resolver::postpone_lookup(Entry& entry, Instant time) {
+  cancel_attempt(entry);
+  entry.lookup->next_attempt = time;
+  entry.lookup->deadline = std::max(entry.lookup->deadline, time + kLookupTimeout);
+  schedule_poll(entry, time);
 }
 
 void Resolver::answer_query(const Query& query) {
@@ -248,22 +270,23 @@ void Resolver::answer_query(const Query& query) {
   }
   DirectMessage message{.echoed_timestamp = query.timestamp,
                         .is_tentative = context_.now < endpoint_.tentative_end};
-  if (entry != nullptr &&
-      (answer_count < kMaxTaggedAnswerCount || !signature_limiter_.take_token(context_.now)) &&
+  const bool is_tagged =
+      entry != nullptr &&
       (query.requester_key ? keys.add_key(query.requester, *query.requester_key, query.ticket)
-                           : query.has_pairwise_key && keys.has_key(query.requester))) {
+                           : query.has_pairwise_key && keys.has_key(query.requester));
+  if (is_tagged) {
     message.tagged_answer = tag_answer(*entry, query.nonce, !query.has_pairwise_key);
-    if (reverse_query) {
-      message.reverse_query = {reverse_query->nonce, reverse_query->attempt, reverse_query->timestamp,
-                               reverse_query->has_ticket};
-    }
     if (!query.has_ticket && !query.has_crossed_slow_link)
       message.issued_ticket = keys.issue_ticket(query.requester);
     if (!query.has_pairwise_key) message.returned_ticket = keys.find_ticket(query.requester);
-  } else {
+  }
+  if (!is_tagged || (answer_count >= kMaxTaggedAnswerCount && signature_limiter_.take_token(context_.now))) {
     message.answer = endpoint_.signer.sign_answer(context_.now, query.nonce);
     message.query = reverse_query;
     if (reverse_query) message.query->has_crossed_slow_link = query.has_crossed_slow_link;
+  } else if (reverse_query) {
+    message.reverse_query = {reverse_query->nonce, reverse_query->attempt, reverse_query->timestamp,
+                             reverse_query->has_ticket};
   }
   Transport transport = Transport::kDatagram;
   if (query.needs_relayed_copy() || (reverse_query && reverse_query->needs_relayed_copy()))
@@ -292,8 +315,10 @@ std::optional<LocatorRecord> Resolver::open_answer(const DirectMessage& message)
 }
 
 void Resolver::expand_tagged_fields(DirectMessage& message, Transport transport) {
-  if (message.tagged_update)
-    message.update = endpoint_.keys.open_record(message.tagged_update->get_owner(), *message.tagged_update);
+  if (message.tagged_update) {
+    const TaggedRecord& tagged = *message.tagged_update;
+    if (const auto update = endpoint_.keys.open_record(tagged.get_owner(), tagged)) message.update = update;
+  }
   const std::optional<LocatorRecord> answer = open_answer(message);
   if (!answer) return;
   message.answer = answer;
@@ -332,11 +357,12 @@ Query Resolver::make_query(StableId id, const Entry& entry, std::uint8_t attempt
 void Resolver::repeat_answer(StableId id, DirectMessage& message) {
   const Entry& entry = entries_.at(id);
   if (entry.answered_attempt == 0 || context_.now >= entry.answer_time + kLookupTimeout) return;
-  if (endpoint_.keys.has_key(id) && !signature_limiter_.take_token(context_.now)) {
+  if (endpoint_.keys.has_key(id)) {
     message.tagged_answer = tag_answer(entry, entry.answered_nonce, true);
-  } else {
-    message.answer = endpoint_.signer.sign_answer(context_.now, entry.answered_nonce);
+    message.returned_ticket = endpoint_.keys.find_ticket(id);
   }
+  if (!message.tagged_answer || signature_limiter_.take_token(context_.now))
+    message.answer = endpoint_.signer.sign_answer(context_.now, entry.answered_nonce);
   message.is_tentative = context_.now < endpoint_.tentative_end;
 }
 
@@ -363,7 +389,8 @@ void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timest
   const bool may_be_clone =
       entry.locator && entry.locator != answer.locator && answer.incarnation != entry.incarnation;
   if (may_be_clone) {
-    endpoint_.send_datagram(answer.locator, {.clone_hint = CloneHint{*entry.locator}});
+    if (!entry.lookup || !entry.lookup->is_hint_current || entry.nonce % kCloneHintSampleSize == 0)
+      endpoint_.send_datagram(answer.locator, {.clone_hint = CloneHint{*entry.locator}});
     std::shift_right(possible_clones_.begin(), possible_clones_.end(), 1);
     possible_clones_.front() = {answer.incarnation, id};
   }
@@ -388,7 +415,10 @@ void Resolver::handle_first_answer(StableId id, Entry& entry, const Answer& answ
     endpoint_.send_datagram(waiting->record.locator, {.clone_hint = CloneHint{answer.record.locator}});
     if (waiting->start_time < answer.start_time) return;
   }
-  if (!is_tentative || !entry.lookup || entry.locator == answer.record.locator) {
+  // A session is with the node that announces itself, and all its clients would search at once.
+  const bool is_announced = entry.lookup && entry.lookup->is_hint_current &&
+                            entry.lookup->hint == answer.record.locator && entry.packets.empty();
+  if (!is_tentative || !entry.lookup || entry.locator == answer.record.locator || is_announced) {
     accept_answer(id, entry, answer);
     return;
   }
@@ -438,9 +468,13 @@ void Resolver::accept_answer(StableId id, Entry& entry, const Answer& answer) {
 }
 
 void Resolver::handle_update(const LocatorRecord& update, Transport transport) {
-  if (!endpoint_.verify_record(update)) return;
+  // An overloaded node gets many repetitions, so it verifies only a record that is more than a hint.
   if (const auto found = entries_.find(update.get_owner()); found != entries_.end()) {
     auto& [id, entry] = *found;
+    const bool is_hint = update.incarnation != entry.incarnation && update.nonce == 0;
+    const bool is_repetition = update.incarnation == entry.incarnation && update.sequence == entry.sequence &&
+                               update.locator == entry.locator && !entry.lookup && !entry.is_silent;
+    if (!is_hint && !is_repetition && !endpoint_.verify_record(update)) return;
     // This may be a replay. A running sender repeats the update until its incarnation is proven.
     if (update.incarnation != entry.incarnation) {
       // Only the original's record, which a clone sends when it yields, has a nonce.
@@ -515,6 +549,11 @@ void Resolver::translate_entry(StableId id, const BlockMove& move) {
   set_locator(entry, move.translate_locator(*entry.locator));
 }
 
+bool Resolver::has_exchanged_records(StableId id) const {
+  const Entry& entry = entries_.at(id);
+  return !entry.lookup || !entry.lookup->is_hint_current || entry.locator || entry.stored_locator;
+}
+
 bool Resolver::is_in_block(StableId id, const BlockMove& move) const {
   const Entry& entry = entries_.at(id);
   return entry.locator && move.contains(*entry.locator) &&
@@ -523,6 +562,7 @@ bool Resolver::is_in_block(StableId id, const BlockMove& move) const {
 
 void Resolver::install_route(StableId id, Entry& entry) {
   endpoint_.output.routes[get_stable_prefix(id)] = entry.locator;
+  entry.route_time = context_.now;
   if (entry.route_expiry != kNever) return;
   entry.route_expiry = context_.now + kTunnelRouteLifetime * entry.interval_factor;
   schedule_poll(entry, entry.next_confirmation);
@@ -539,9 +579,10 @@ Resolution Resolver::resolve_id(StableId id) {
 
 Resolution Resolver::route_id(StableId id, const std::optional<Ipv6Address>& hint) {
   Entry* entry = request_entry(id, {});
-  if (entry != nullptr && !entry->locator && entry->lookup) {
-    entry->lookup->is_hint_current = hint && is_locator_address(*hint);
-    if (entry->lookup->is_hint_current) start_lookup(*entry, hint);
+  if (entry != nullptr && hint && is_locator_address(*hint) && hint != entry->locator &&
+      (entry->locator ? is_unreachable(*entry) : entry->lookup.has_value())) {
+    start_lookup(*entry, hint);
+    entry->lookup->is_hint_current = true;
   }
   if (entry == nullptr || !entry->locator) return resolve_id(id);
   if (entry->route_expiry == kNever) install_route(id, *entry);
@@ -584,11 +625,11 @@ bool Resolver::is_unreachable(const Entry& entry) {
   return entry.failure_backoff.get_interval() > kLookupTimeout || (entry.lookup && entry.query_count > 1);
 }
 
-bool Resolver::restart_lookups() {
+bool Resolver::restart_lookups(bool has_moved) {
   bool has_restarted = false;
   for (auto& [id, entry] : entries_) {
     if (!entry.lookup && !entry.locator) entry.next_confirmation = context_.now;
-    if (!is_unreachable(entry)) continue;
+    if (!is_unreachable(entry) || (!has_moved && entry.lookup && entry.lookup->is_queued)) continue;
     start_lookup(entry, entry.lookup ? entry.lookup->hint : entry.locator);
     // Attempt 0 would go only to the hint.
     entry.query_count = std::max<std::uint8_t>(entry.query_count, 1);
@@ -632,7 +673,7 @@ void Resolver::erase_entry(Entry& entry) {
   endpoint_.keys.release_key(id);
   timers_.erase({entry.poll_time, id});
   unresolved_ids_.erase(id);
-  pending_searches_.erase(id);
+  cancel_attempt(entry);
   entries_.erase(id);
 }
 
@@ -683,6 +724,7 @@ void Resolver::start_lookup(Entry& entry, std::optional<Ipv6Address> hint, Urgen
 
 std::optional<Query> Resolver::start_attempt(StableId id, Entry& entry) {
   Lookup& lookup = *entry.lookup;
+  pending_repetitions_.erase(id);
   std::optional<Query> query;
   if (endpoint_.signer.has_locator()) {
     query = make_query(id, entry, entry.query_count++);
@@ -694,15 +736,15 @@ std::optional<Query> Resolver::start_attempt(StableId id, Entry& entry) {
     const bool awaits_owner =
         lookup.is_hint_current
             ? context_.now + lookup.retry_interval * (lookup.attempt_count - 1) < lookup.deadline
-            : waiting_queries_.contains(id);
+            : contact_queue_.contains(id);
     if (!awaits_owner && (!lookup.hint || (query->attempt > 0 && !is_reverse_lookup))) {
       entry.postponed_search = std::make_unique<Query>(*query);
       queue_search(entry);
     }
   }
-  lookup.next_attempt =
-      context_.now + lookup.retry_interval *
-                         std::max(lookup.attempt_count - (lookup.urgency == Urgency::kUrgent ? 1 : 0), 1);
+  lookup.next_attempt = context_.now + lookup.answer_delay +
+                        lookup.retry_interval *
+                            std::max(lookup.attempt_count - (lookup.urgency == Urgency::kUrgent ? 1 : 0), 1);
   schedule_poll(entry, lookup.next_attempt);
   return query;
 }
@@ -736,8 +778,13 @@ void Resolver::send_searches() {
 
 void Resolver::end_lookup(Entry& entry) {
   entry.lookup.reset();
+  cancel_attempt(entry);
+}
+
+void Resolver::cancel_attempt(Entry& entry) {
   entry.postponed_search.reset();
   pending_searches_.erase(entry.id);
+  pending_repetitions_.erase(entry.id);
 }
 
 void Resolver::send_final_confirmation(StableId id, Entry& entry) {
@@ -779,8 +826,9 @@ void Resolver::reject_packet(ByteSpan packet) {
 }
 
 void Resolver::poll() {
-  answer_waiting_query();
-  polled_agreement_count_ = endpoint_.keys.get_agreement_count();
+  for (const Query& query : contact_queue_.take_queries(context_.now)) {
+    if (query.target == endpoint_.signer.get_id()) answer_query(query);
+  }
   std::vector<StableId> due_ids;
   while (!timers_.empty() && timers_.begin()->first <= context_.now)
     due_ids.push_back(timers_.extract(timers_.begin()).value().second);
@@ -788,6 +836,10 @@ void Resolver::poll() {
     Entry& entry = entries_.at(id);
     entry.poll_time = kNever;
     if (!poll_entry(id, entry)) erase_entry(entry);
+  }
+  while (!pending_repetitions_.empty() && repetition_limiter_.take_token(context_.now)) {
+    const StableId id = pending_repetitions_.pop_next().key;
+    send_query(id, entries_.at(id));
   }
   send_searches();
 }
@@ -804,7 +856,13 @@ bool Resolver::poll_entry(StableId id, Entry& entry) {
   }
   if (entry.route_expiry != kNever && !entry.lookup && has_reached(entry, entry.next_confirmation))
     start_lookup(entry, entry.locator, Urgency::kBackground);
-  if (entry.lookup && has_reached(entry, entry.lookup->next_attempt)) send_query(id, entry);
+  if (entry.lookup && has_reached(entry, entry.lookup->next_attempt)) {
+    if (entry.lookup->hint && entry.query_count > 0) {
+      pending_repetitions_.try_push(entry.client, id, {}, entry.is_silent ? 1 : 0);
+    } else {
+      send_query(id, entry);
+    }
+  }
   if (entry.postponed_search) queue_search(entry);
   if (entry.route_expiry != kNever && endpoint_.signer.has_locator()) send_final_confirmation(id, entry);
   return !has_expired;
@@ -822,9 +880,10 @@ bool Resolver::has_reached(Entry& entry, Instant deadline) {
 }
 
 Instant Resolver::get_next_deadline() const {
-  if (!waiting_queries_.empty()) return context_.now;
-  return std::min(timers_.empty() ? kNever : timers_.begin()->first,
-                  pending_searches_.empty() ? kNever : search_limiter_.get_next_token_time());
+  if (!contact_queue_.is_empty()) return context_.now;
+  return std::min({timers_.empty() ? kNever : timers_.begin()->first,
+                   pending_repetitions_.empty() ? kNever : repetition_limiter_.get_next_token_time(),
+                   pending_searches_.empty() ? kNever : search_limiter_.get_next_token_time()});
 }
 
 std::optional<Ipv6Address> Resolver::find_locator(StableId id) const {

@@ -15,7 +15,9 @@
 #include <memory>
 #include <set>
 
+#include "address/announcement.hpp"
 #include "directory/block_move.hpp"
+#include "directory/contact_queue.hpp"
 #include "directory/endpoint.hpp"
 #include "directory/fair_queue.hpp"
 
@@ -41,9 +43,12 @@ class Resolver {
   void store_correspondent(StableId id);
   /// `age` is the time for which `packet` may have waited for the daemon.
   void handle_user_packet(ByteSpan packet, Duration age = {});
-  /// Answers `query`, whose target is this node. If that needs a key agreement, and another has run since the
-  /// last poll, it waits for its turn.
+  /// Answers `query`, whose target is this node. A new requester may have to wait for its turn.
   void handle_query(const Query& query);
+  /// Postpones the next attempt of the lookup that `notice` names.
+  void handle_queue_notice(const QueueNotice& notice);
+  /// Queries a correspondent that has rebooted, at a random time in the period that all the others share.
+  void handle_reboot(const RebootNotice& notice);
   /// Adds the answer to the latest query of the correspondent `id` to `message`, if that was a recent retry.
   void repeat_answer(StableId id, DirectMessage& message);
   /// Sets the answer, update and query of `message` from the short forms that a pairwise key verifies.
@@ -70,8 +75,8 @@ class Resolver {
   /// Starts a lookup at `start_time` and returns true, unless `correspondent` is proven or has an urgent one.
   bool contact_correspondent(const Correspondent& correspondent, Instant start_time);
   /// Searches at once for every owner that has not answered, and returns whether there is one. Call when more
-  /// nodes may be reachable.
-  bool restart_lookups();
+  /// nodes may be reachable. An owner that has queued the query needs another only if this node `has_moved`.
+  bool restart_lookups(bool has_moved = false);
   /// Reports whether this node accepts sessions as a default gateway.
   void set_gateway(bool is_gateway) { is_gateway_ = is_gateway; }
   /// Sets the number of networks that a search has to reach.
@@ -87,6 +92,9 @@ class Resolver {
   /// Returns the locators of recent requesters that share their address with another incarnation, which has
   /// the entry. They may be clones that use their answer.
   [[nodiscard]] std::vector<Ipv6Address> list_displaced_requesters() const;
+  /// Returns false if this node has only queried the announced locator of `id`, which thus has no route to
+  /// it.
+  [[nodiscard]] bool has_exchanged_records(StableId id) const;
   /// Returns whether `id` has proven a locator in the old prefix of `move`, and claims no other.
   [[nodiscard]] bool is_in_block(StableId id, const BlockMove& move) const;
   /// Returns the proven incarnation of `id`, or 0.
@@ -105,6 +113,7 @@ class Resolver {
   [[nodiscard]] std::size_t get_correspondent_count() const {
     return entries_.size() - unresolved_ids_.size();
   }
+  [[nodiscard]] bool has_queued_contacts() const { return !contact_queue_.is_empty(); }
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   /// Returns the measured round trip to the correspondent `id`, or an estimate before its first answer.
   [[nodiscard]] Duration get_round_trip(StableId id) const;
@@ -146,9 +155,13 @@ class Resolver {
     Instant next_attempt;
     /// Attempt n + 1 follows attempt n after n times this interval, or n - 1 times if the lookup is urgent.
     Duration retry_interval = Duration::max();
+    /// The owner may be this late, since its other correspondents query it too.
+    Duration answer_delay{};
     std::uint8_t attempt_count = 0;
     /// The owner keeps `hint` up to date, so it is late if it does not answer there.
     bool is_hint_current = false;
+    /// The owner has sent a QueueNotice.
+    bool is_queued = false;
     /// A tentative answer, or that of a later incarnation. It is accepted at `succession_time` unless an
     /// earlier incarnation answers.
     std::unique_ptr<Answer> successor;
@@ -191,6 +204,8 @@ class Resolver {
     std::vector<BufferedPacket> packets;
     /// kNever while there is no kernel route.
     Instant route_expiry = kNever;
+    /// When the host was last told to install it.
+    Instant route_time = Instant::min();
     Instant next_confirmation{};
     /// Doubles with each failed confirmation.
     Backoff failure_backoff{kLookupTimeout, kConfirmInterval};
@@ -243,7 +258,11 @@ class Resolver {
   void send_searches();
   void send_final_confirmation(StableId id, Entry& entry);
   void buffer_packet(Entry& entry, ByteSpan packet, Duration age);
+  /// Makes the next attempt of the running lookup leave at `time`, and leaves it the whole timeout.
+  void postpone_lookup(Entry& entry, Instant time);
   void end_lookup(Entry& entry);
+  /// Drops the query and the search that wait for a rate limit.
+  void cancel_attempt(Entry& entry);
   void fail_lookup(Entry& entry);
   /// Handles `answer` while no incarnation is proven.
   void handle_first_answer(StableId id, Entry& entry, const Answer& answer, bool is_tentative);
@@ -252,7 +271,6 @@ class Resolver {
   /// Call when a node has sent the record of the incarnation to which it has yielded the key.
   void handle_yield(Entry& entry);
   void answer_query(const Query& query);
-  void answer_waiting_query();
   void observe_key_change(const Query& query);
   void send_acknowledgment(const LocatorRecord& record, Transport transport);
   void accept_record(StableId id, Entry& entry, const LocatorRecord& record);
@@ -281,15 +299,15 @@ class Resolver {
   std::array<std::pair<Incarnation, StableId>, kMaxCloneSuspects> possible_clones_{};
   /// The latest ones for list_displaced_requesters, newest first.
   std::vector<Claim> contested_claims_;
-  /// The latest attempt of each requester that waits for its key agreement, and when that attempt expires.
-  FairQueue<bool, StableId, std::pair<Query, Instant>> waiting_queries_;
-  /// PairwiseKeys::get_agreement_count at the end of the last poll.
-  std::uint64_t polled_agreement_count_ = 0;
+  ContactQueue contact_queue_;
   bool is_gateway_ = false;
   std::pair<Instant, BlockMove> last_translation_{Instant::min(), {}};
   RateLimiter search_limiter_ = kSearchRate;
   /// The latest attempt of each lookup that waits for `search_limiter_`.
   FairQueue<Ipv6Address, StableId, Query> pending_searches_;
+  RateLimiter repetition_limiter_ = kRepeatedQueryRate;
+  /// The lookups with a hint whose next attempt waits for that limiter.
+  FairQueue<Ipv6Address, StableId> pending_repetitions_;
   /// The least time between two searches for one owner.
   Duration search_interval_{};
   RateLimiter confirmation_limiter_ = kFinalConfirmRate;

@@ -219,6 +219,31 @@ TEST_F(ConfirmationTest, BusyRequesterIsKeptForItsIntervals) {
   EXPECT_TRUE(client.resolver.find_locator(server.id));
 }
 
+TEST_F(ResolverTest, RebootNoticeCausesOneQueryAndNoRoute) {
+  client.resolver.handle_answer(client.request_answer(server));
+  client.poll();
+  client.resolver.handle_reboot({server.id, server.context.self, make_locator(9), 1000});
+  EXPECT_EQ(client.count_datagrams(1s), 0U);
+  client.resolver.handle_reboot({server.id, 1, make_locator(9), 1000});
+  std::vector<Ipv6Address> locators;
+  while (locators.empty() && client.context.now < client.context.start_time + 1s + 1001 * kRecoverySpacing) {
+    for (const DirectDatagram& datagram : client.poll(100us).datagrams) locators.push_back(datagram.locator);
+  }
+  EXPECT_EQ(locators, (std::vector{make_locator(2), make_locator(9)}));
+  EXPECT_EQ(client.resolver.resolve_id(server.id).locator, make_locator(2));
+}
+
+TEST_F(ResolverTest, PacketsThatHaveWaitedSinceBeforeTheRouteDoNotInstallItAgain) {
+  client.resolver.handle_answer(client.request_answer(server));
+  client.poll(10ms);
+  client.resolver.handle_user_packet(make_packet(server.id), 20ms);
+  const DirectoryOutput output = client.poll();
+  EXPECT_EQ(output.packets.size(), 1U);
+  EXPECT_TRUE(output.routes.empty());
+  client.resolver.handle_user_packet(make_packet(server.id), 5ms);
+  EXPECT_EQ(client.poll().routes.size(), 1U);
+}
+
 TEST_F(ResolverTest, HintReplacesAllButTheLastSearchAndCreatesNoRoute) {
   EXPECT_EQ(client.resolver.route_id(server.id, make_locator(9)).state, State::kPending);
   const DirectoryOutput output = client.poll();

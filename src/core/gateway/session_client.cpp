@@ -112,6 +112,8 @@ void SessionClient::poll_trial(Instant now, const GatewaySelector::Input& input,
 bool SessionClient::handle_reply(Instant now, GatewayId sender, const SessionMessage& reply) {
   const bool is_poll_due = selector_.handle_reply(now, sender, reply);
   if (reply.kind == SessionMessageKind::kAcceptance && reply.nonce == selector_.make_request(now).nonce) {
+    if (sender == selector_.get_gateway() || sender == selector_.get_standby())
+      endpoint_.directory.persist_ticket(sender);
     if (review_.handle_acceptance(now, sender, reply) && selector_.is_confirmed() &&
         selector_.get_gateway() != sender)
       change_gateway(now, sender, reply.ipv4_address);

@@ -40,6 +40,20 @@ OfferDetails decode_details(const Bytes& bytes) {
   return details;
 }
 
+constexpr std::size_t kNoticeSize = sizeof(Incarnation) + sizeof(std::uint32_t) + sizeof(Ipv6Address);
+
+bool is_reboot_route(const Route& route) {
+  return route.destination.id == route.value && route.detail.size() == kNoticeSize;
+}
+
+Route make_reboot_route(const RebootNotice& notice) {
+  Bytes bytes(kNoticeSize);
+  boost::endian::store_big_u64(bytes.data(), notice.incarnation);
+  boost::endian::store_big_u32(&bytes[sizeof(Incarnation)], notice.correspondent_count);
+  std::ranges::copy(notice.locator, bytes.end() - sizeof(Ipv6Address));
+  return {.destination = {DestinationKind::kGateway, notice.owner}, .value = notice.owner, .detail = bytes};
+}
+
 /// Keeps the node's present destination among those from `first_id` on. Otherwise it prefers one that no
 /// other gateway originates.
 void append_offers(const RouteScope& scope, const GatewayAnnouncements& announcements, std::uint64_t first_id,
@@ -102,7 +116,8 @@ std::optional<Ipv6Prefix> parse_gateway_route(const Route& route) {
   return prefix;
 }
 
-void originate_gateway_routes(RouteScope& scope, const GatewayAnnouncements& announcements) {
+void originate_gateway_routes(RouteScope& scope, const GatewayAnnouncements& announcements,
+                              const std::optional<RebootNotice>& reboot) {
   std::vector<Route> routes;
   routes.reserve(announcements.prefixes.size() + 2);
   for (const Ipv6Prefix& prefix : announcements.prefixes)
@@ -116,7 +131,22 @@ void originate_gateway_routes(RouteScope& scope, const GatewayAnnouncements& ann
       announcements.details.locator != Ipv6Address{})
     append_offers(scope, announcements, kFirstDetailsDestination, encode_details(announcements.details),
                   routes);
+  if (reboot) routes.push_back(make_reboot_route(*reboot));
   scope.set_origins(DestinationKind::kGateway, routes);
+}
+
+std::vector<RebootNotice> list_reboot_notices(const RouteScope& scope) {
+  std::vector<RebootNotice> notices;
+  for (const Route* route : scope.list_routes(DestinationKind::kGateway)) {
+    if (route->next_hop == 0 || !is_reboot_route(*route)) continue;
+    const Bytes& bytes = route->detail;
+    notices.push_back({route->value,
+                       boost::endian::load_big_u64(bytes.data()),
+                       {},
+                       boost::endian::load_big_u32(&bytes[sizeof(Incarnation)])});
+    std::copy(bytes.end() - sizeof(Ipv6Address), bytes.end(), notices.back().locator.begin());
+  }
+  return notices;
 }
 
 GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4) {
@@ -167,7 +197,7 @@ bool is_gateway_route_allowed(const Route& route,
 }
 
 bool is_gateway_route_accepted(const Route& route, const GatewayPolicy& policy) {
-  if (is_offer(route) || is_details_route(route)) return true;
+  if (is_offer(route) || is_details_route(route) || is_reboot_route(route)) return true;
   const std::optional<Ipv6Prefix> prefix = parse_gateway_route(route);
   return prefix && policy.accepts_prefix(*prefix) && policy.accepts_gateway(route.value & ~kNeedsLocatorBit);
 }

@@ -7,6 +7,8 @@
 // A default gateway also originates an offer for each IP version: a route with its epoch in `detail`, whose
 // `id` is one of a fixed number. A node thus knows the nearest gateway and some alternatives, however many
 // there are.
+//
+// The route of a RebootNotice has its owner as its `id` and its `value`. Version 0.3.0 refuses it.
 #pragma once
 
 #include "address/announcement.hpp"
@@ -17,7 +19,10 @@ namespace vento {
 Route make_gateway_route(const Ipv6Prefix& prefix, GatewayId gateway_id);
 /// Returns no value unless `route` has a prefix that a gateway may announce.
 std::optional<Ipv6Prefix> parse_gateway_route(const Route& route);
-void originate_gateway_routes(RouteScope& scope, const GatewayAnnouncements& announcements);
+void originate_gateway_routes(RouteScope& scope, const GatewayAnnouncements& announcements,
+                              const std::optional<RebootNotice>& reboot = {});
+/// Returns those of the other nodes.
+std::vector<RebootNotice> list_reboot_notices(const RouteScope& scope);
 GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4);
 /// Returns the locator that `route` announces, or no value if it is another route of a gateway.
 std::optional<Prefix> parse_gateway_locator(const Route& route);

@@ -7,6 +7,7 @@
 
 #include "address/kernel_state.hpp"
 #include "coordinator/committee_set.hpp"
+#include "directory/stored_state.hpp"
 #include "migration/join_target.hpp"
 #include "node/founder_election.hpp"
 #include "node/join_timer.hpp"
@@ -21,10 +22,11 @@ struct RestartHint {
   std::vector<GroupId> identity_groups;
   /// Version 0.3.0 stores this instead of `group` during a name conflict.
   GroupId group_in_conflict = 0;
+  StoredDirectoryState directory;
 
   [[nodiscard]] GroupId get_group() const { return group != 0 ? group : group_in_conflict; }
   bool operator==(const RestartHint&) const = default;
-  VENTO_FIELDS(locator, group, host_name, identity_groups, group_in_conflict)
+  VENTO_FIELDS(locator, group, host_name, identity_groups, group_in_conflict, directory)
 };
 
 /// Returns the groups of the connectivity identities that have lost a neighbor, since the kernel may have no

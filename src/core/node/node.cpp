@@ -52,6 +52,7 @@ class Node::Components final : public LinkListener {
       const auto& inherited = bootstrap.get_inherited_locators();
       if (stored_hint && std::ranges::count(inherited, stored_hint->locator, &Locator::address) > 0)
         directory->confirm_key_origin();
+      if (stored_hint) directory->restore_state(stored_hint->directory);
       names =
           std::make_unique<NameService>(context, links, groups, kernel_table, relay, directory->get_signer());
       if (stored_hint) names->set_former_name(stored_hint->host_name);
@@ -148,7 +149,13 @@ class Node::Components final : public LinkListener {
     gossip.poll();
     damping_override.poll();
     daemon.is_activation_pending = groups.is_activation_pending();
-    if (directory) directory->observe_groups();
+    if (directory) {
+      directory->observe_groups();
+      if (std::exchange(reboot_notice, directory->get_reboot_notice()) != directory->get_reboot_notice()) {
+        originate_gateway_routes(groups.get_global_routes(), announcements, reboot_notice);
+        context.request_pass();
+      }
+    }
     relay.poll();
     if (names) names->poll();
     if (topology_collector) topology_collector->poll();
@@ -167,8 +174,12 @@ class Node::Components final : public LinkListener {
   }
 
   [[nodiscard]] RestartHint make_restart_hint(const Locator& locator) const {
-    return {locator.address, locator.group_ids.front(), names ? names->get_host_name() : "",
-            list_stored_identities(groups, context.now, stored_hint)};
+    return {locator.address,
+            locator.group_ids.front(),
+            names ? names->get_host_name() : "",
+            list_stored_identities(groups, context.now, stored_hint),
+            0,
+            directory ? directory->get_stored_state() : StoredDirectoryState{}};
   }
 
   void collect_state(Output& output) {
@@ -235,6 +246,8 @@ class Node::Components final : public LinkListener {
   /// Stays set after that locator has expired.
   std::optional<Locator> last_preferred_locator;
   std::unique_ptr<Directory> directory;
+  GatewayAnnouncements announcements;
+  std::optional<RebootNotice> reboot_notice;
   std::unique_ptr<NameService> names;
   std::unique_ptr<PathTracer> path_tracer;
   std::unique_ptr<NodeReporter> node_reporter;
@@ -318,7 +331,9 @@ void Node::set_pending_removals(const std::set<Ipv6Address>& addresses) {
 }
 
 void Node::set_announcements(const GatewayAnnouncements& announcements) {
-  originate_gateway_routes(components_->groups.get_global_routes(), announcements);
+  components_->announcements = announcements;
+  originate_gateway_routes(components_->groups.get_global_routes(), announcements,
+                           components_->reboot_notice);
   components_->links.set_gateway(announcements.offers_ipv6 || announcements.offers_ipv4 ||
                                  !announcements.prefixes.empty());
 }

@@ -35,6 +35,17 @@ struct OfferDetails {
   bool operator==(const OfferDetails&) const = default;
 };
 
+/// A busy node, which need not be a gateway, has rebooted. See directory/reboot_announcer.hpp.
+struct RebootNotice {
+  /// The 56 bits that identify its stable /64.
+  std::uint64_t owner = 0;
+  std::uint64_t incarnation = 0;
+  Ipv6Address locator{};
+  std::uint32_t correspondent_count = 0;
+
+  bool operator==(const RebootNotice&) const = default;
+};
+
 struct GatewayAnnouncements {
   GatewayId gateway_id = 0;
   std::vector<Ipv6Prefix> prefixes;
