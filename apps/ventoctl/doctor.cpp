@@ -80,7 +80,8 @@ void check_devices(Findings& findings, const Json& host) {
        "0 "
        "on them"},
       {"several_peers",
-       "has several WireGuard peers, but only one can be a neighbor; use one device for each router"},
+       "has several WireGuard peers, but only one can be a neighbor; use one device for each peer, or a "
+       "VXLAN device on top of it"},
       {"no_allowed_peer", "has no WireGuard peer with allowed-ips ::/0, so it drops the mesh's packets"}};
   for (const Json& entry : host.value("device_problems", Json::array())) {
     const auto explanation = explanations.find(get_text(entry, "problem"));

@@ -18,7 +18,15 @@ from daemon_network import VENTOCTL, VENTOD
 PROJECT_DIRECTORY = Path(__file__).resolve().parents[2]
 GUEST_DIRECTORY = PROJECT_DIRECTORY / "build/guest"
 PROJECT_PATHS = ["pyproject.toml", "testbed/lab/vento_lab", "tests/daemon", "tests/radio"]
-HOST_PROGRAMS = ["/bin/busybox", "/bin/ip", "/bin/ping", "/sbin/modprobe", "/sbin/tc", "/usr/sbin/nft"]
+HOST_PROGRAMS = [
+    "/bin/busybox",
+    "/bin/ip",
+    "/bin/ping",
+    "/sbin/bridge",
+    "/sbin/modprobe",
+    "/sbin/tc",
+    "/usr/sbin/nft",
+]
 PYTHON_PACKAGES = ["_pytest", "attr", "iniconfig", "packaging", "pluggy", "py", "pytest"]
 # With random addresses (no "norandmaps"), QEMU translates a program again for each process.
 QEMU_COMMAND = shlex.split(

@@ -4,7 +4,7 @@ import time
 
 import pytest
 from daemon_network import wait_until
-from edge_network import get_stable_address
+from edge_network import get_stable_address, run_script
 from radio_network import EchoFlow, start_daemons
 
 pytestmark = pytest.mark.long_radio
@@ -53,5 +53,26 @@ def test_wireguard_hub_with_one_device_for_each_peer(network):
     for leaf in leaves:
         network.add_wireguard_link(hub, leaf, f"mesh-wg{leaf.name}")
     start_daemons([*leaves, hub])
+    wait_until(lambda: leaves[0].send_ping(get_stable_address(leaves[1])))
+    assert hub.list_doctor_problems() == []
+
+
+def test_vxlan_makes_every_peer_of_a_wireguard_device_a_neighbor(network):
+    hub, *leaves = hosts = [network.add_host() for _ in range(3)]
+    addresses = {host: f"10.9.0.{1 + index}" for index, host in enumerate(hosts)}
+    for leaf in leaves:
+        network.add_wireguard_link(hub, leaf, "wg0", f"{addresses[hub]}/32,{addresses[leaf]}/32")
+    for host in hosts:
+        run_script(
+            host,
+            f"ip address add {addresses[host]}/24 dev wg0",
+            "ip link add mesh-wg up type vxlan id 1 dev wg0 dstport 4789",
+            *(
+                f"bridge fdb append 00:00:00:00:00:00 dev mesh-wg dst {addresses[peer]}"
+                for peer in (leaves if host is hub else [hub])
+            ),
+        )
+    start_daemons(hosts)
+    assert [len(host.get_report("neighbors")) for host in hosts] == [2, 1, 1]
     wait_until(lambda: leaves[0].send_ping(get_stable_address(leaves[1])))
     assert hub.list_doctor_problems() == []
