@@ -22,6 +22,7 @@ constexpr Duration kMaintenanceInterval = 30s;
 /// Just below the metric of the hop-by-hop default route, and far above those of the node's own uplinks.
 constexpr std::uint32_t kTunnelDefaultMetric = 1'999'999'999;
 constexpr std::uint32_t kLeaseMetric = 512;
+constexpr std::uint32_t kEndedLeaseMetric = 1;
 /// No rule refers to this table. It names the gateways for the next daemon.
 constexpr std::uint32_t kSessionTable = 120;
 /// The lease routes of a previous daemon stay this long. Its clients renew when they see the new epoch.
@@ -49,6 +50,15 @@ IpRoute make_slot_record(bool is_ipv4) {
 IpRoute make_lease_record(std::uint32_t address) {
   return {.prefix = make_ipv4_host_prefix(address),
           .table = kSessionTable,
+          .interface_index = kLoopbackIndex,
+          .type = RTN_LOCAL};
+}
+
+/// Returns the route by which the node's own connections can send from a lease that the tunnel no longer has.
+IpRoute make_local_route(std::uint32_t lease, std::uint32_t metric) {
+  return {.prefix = make_ipv4_host_prefix(lease),
+          .table = RT_TABLE_LOCAL,
+          .metric = metric,
           .interface_index = kLoopbackIndex,
           .type = RTN_LOCAL};
 }
@@ -109,7 +119,8 @@ void SessionDriver::adopt_leases(const std::vector<IpRoute>& routes) {
   std::uint32_t address = addresses.size() == 1 ? parse_lease_address(addresses.begin()->address) : 0;
   std::uint32_t former_address = 0;
   for (const IpRoute& route : routes) {
-    if (route.type == RTN_LOCAL && kIpv4LeaseSpace.contains(route.prefix))
+    if (route.type == RTN_LOCAL && route.metric != kEndedLeaseMetric &&
+        kIpv4LeaseSpace.contains(route.prefix))
       (route.table == kSessionTable ? address : former_address) = parse_lease_address(route.prefix.address);
   }
   sessions_.get_client(true).adopt_leases(address, former_address);
@@ -421,11 +432,7 @@ void SessionDriver::append_client_routes(const SessionClient& client, const Ipv6
     } else if (!client.is_ipv4()) {
       routes.push_back(make_slot_blackhole(slot));
     } else if (ipv4_address != 0) {
-      // The node's own connections are bound to the former lease.
-      routes.push_back({.prefix = make_ipv4_host_prefix(ipv4_address),
-                        .table = RT_TABLE_LOCAL,
-                        .interface_index = kLoopbackIndex,
-                        .type = RTN_LOCAL});
+      routes.push_back(make_local_route(ipv4_address, 0));
     }
     routes.push_back({.prefix = get_stable_prefix(gateway_id),
                       .table = kSessionTable,
@@ -443,6 +450,14 @@ std::vector<IpRoute> SessionDriver::list_routes(const Ipv6Prefix& default_source
   if (const GatewaySession& session = get_client(true).get_session();
       session.ipv4_address != 0 && session.locator != Ipv6Address{})
     routes.push_back(make_lease_record(session.ipv4_address));
+  const std::array leases{get_client(true).get_session().ipv4_address,
+                          get_client(true).get_former_session().ipv4_address};
+  for (const std::uint32_t lease : std::exchange(leases_, leases)) {
+    if (lease != 0 && std::ranges::count(leases, lease) == 0) ended_lease_ = lease;
+  }
+  // The next segment of a connection from that lease is translated to the present one, and draws a reset.
+  if (ended_lease_ != 0 && leases[0] != 0)
+    routes.push_back(make_local_route(ended_lease_, kEndedLeaseMetric));
   if (is_ipv4_gateway())
     routes.push_back({.prefix = kIpv4ErrorSource,
                       .table = RT_TABLE_LOCAL,

@@ -102,6 +102,9 @@ class SessionDriver {
   std::array<Samplers, 2> samplers_{{{{false, true}, {false, false}}, {{true, true}, {true, false}}}};
   /// By the locator of the IPv4 gateway and of the former one.
   std::map<Ipv6Address, std::uint32_t> ipv4_mtus_;
+  /// The two leases in the last routes, and the latest one that has ended, or 0.
+  std::array<std::uint32_t, 2> leases_{};
+  std::uint32_t ended_lease_ = 0;
   /// The lease routes of a previous daemon, which stay until their clients have had time to renew them.
   std::vector<IpRoute> inherited_routes_;
   Instant inherited_expiry_ = kNever;

@@ -17,7 +17,6 @@ from edge_network import (
     transfer_bytes,
 )
 from edge_traffic import UdpFlow, Uplink, open_socket, repeat_in_background, start_announcing
-from known_issues import expect_known_issue, mark_known_issue
 from test_daemon_sessions import add_gateway, add_home, get_gateways
 from transport_peer import PORT
 
@@ -124,7 +123,6 @@ def test_ipv4_redirect_on_the_uplink_does_not_block_clients(network, pair):
     wait_until(lambda: send_datagram(host, IPV4_SERVER), 10)
 
 
-@mark_known_issue("the router's own IPv4 connections get no error when their leased address is removed")
 def test_own_ipv4_connection_ends_when_the_gateway_refuses(network, chain):
     near, router, far = chain
     add_gateway(network, near)
@@ -140,5 +138,4 @@ def test_own_ipv4_connection_ends_when_the_gateway_refuses(network, chain):
         lambda: send_datagram(router, IPV4_SERVER) and get_stable_address(near) not in get_gateways(router)
     )
     connection.send(b"x")
-    with expect_known_issue():
-        assert select.select([connection], [], [], 3)[0]
+    assert select.select([connection], [], [], 3)[0]
