@@ -4,7 +4,7 @@ import socket
 import time
 
 import pytest
-from daemon_network import EQUAL_COST_FLAGS, wait_until
+from daemon_network import wait_until
 from edge_network import get_stable_address, list_sources, transfer_bytes
 from edge_traffic import CHECKED_GATEWAY, SERVERS, UdpFlow, Uplink, open_socket, start_announcing
 from test_daemon_sessions import drop_tunnel_packets, finish_downloads, get_gateways, start_downloads
@@ -18,7 +18,7 @@ def get_internet_result(router):
     return {row["result"] for row in router.get_report("doctor") if row["check"] == "internet"}
 
 
-def start_town(network, far_settings, flags=EQUAL_COST_FLAGS):
+def start_town(network, far_settings, flags=()):
     """Returns a home with a session at the nearer of two gateways, which has no health check."""
     near, router, _, far = network.start_chain(4, *flags)
     near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
@@ -150,7 +150,7 @@ def test_udp_flows_stay_with_a_draining_gateway_until_it_returns_nothing(town, f
     for is_restart in (False, True):
         if is_restart:
             router.stop_daemon()
-            router.start_daemon(*EQUAL_COST_FLAGS)
+            router.start_daemon()
         deadline = time.monotonic() + 2
         while time.monotonic() < deadline:
             assert [flow.query_source(5) for flow in flows] == 2 * list(near_uplink.addresses.values())
@@ -164,7 +164,7 @@ def test_udp_flows_stay_with_a_draining_gateway_until_it_returns_nothing(town, f
 
 
 def test_udp_flow_that_starts_the_session_stays_with_a_draining_gateway(network):
-    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
+    near, router, _, far = network.start_chain(4)
     near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
     start_announcing(near, UNCHECKED_GATEWAY)
     host = add_home(network, router)
@@ -211,7 +211,7 @@ def test_udp_flow_gets_a_lease_that_changed_without_a_daemon(town):
     router.run_command("ip route flush table all proto 120")
     router.run_command("ip -6 route flush table all proto 120")
     assert near_uplink.router.reload_daemon() is None
-    router.start_daemon(*EQUAL_COST_FLAGS)
+    router.start_daemon()
     far_uplink.wait_for_flows([flow])
 
 
@@ -235,7 +235,7 @@ def test_denied_home_gets_nothing_through_its_gateway_and_takes_another(town):
 
 
 def test_full_gateway_refuses_a_further_home_which_takes_another(network):
-    further_router, near, router, far = network.start_chain(4, *EQUAL_COST_FLAGS)
+    further_router, near, router, far = network.start_chain(4)
     near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
     start_announcing(near, f"{UNCHECKED_GATEWAY}\nmax-clients = 1")
     host = add_home(network, router)
