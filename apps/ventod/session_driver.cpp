@@ -411,6 +411,7 @@ void SessionDriver::append_client_routes(const SessionClient& client, const Ipv6
     const std::uint32_t mtu = client.is_ipv4() ? ipv4_mtus_[locator] : 0;
     const std::uint32_t slot = client.get_selector().get_slot() ^ (is_former ? 1 : 0);
     const InterfaceIndex index = is_fragmented ? table.get_lookup_index() : table.get_tunnel_index();
+    const Ipv6Address next_hop = !client.is_ipv4() && slot == 1 ? kSecondSlotNextHop : Ipv6Address{};
     // An outer packet has the mark of the inner one, and must not match the route of a slot.
     // Without the route of its slot, a fragmented session's small packets reach the rule that keeps them in
     // the kernel, and the others follow the default route.
@@ -419,6 +420,7 @@ void SessionDriver::append_client_routes(const SessionClient& client, const Ipv6
                         .table = get_slot_table(slot),
                         .metric = get_slot_metric(is_former),
                         .interface_index = index,
+                        .next_hop = next_hop,
                         .locator = locator,
                         .mtu = mtu});
     }
@@ -427,6 +429,7 @@ void SessionDriver::append_client_routes(const SessionClient& client, const Ipv6
                         .source = client.is_ipv4() ? Ipv6Prefix{} : default_source,
                         .metric = kTunnelDefaultMetric,
                         .interface_index = index,
+                        .next_hop = next_hop,
                         .locator = locator,
                         .mtu = mtu});
     } else if (!client.is_ipv4()) {

@@ -821,7 +821,6 @@ def test_connection_survives_an_outage_beside_a_rule_that_restores_marks(network
         assert transfer_bytes(client, SERVER, 100_000, 10)
 
 
-@mark_known_issue("without its rule, a pinned packet takes the present gateway")
 def test_connection_on_the_former_gateway_survives_a_flush_of_the_routing_rules(network):
     router, _, ((connection, server), _) = fail_gateway_of_connections(network, "prerouting", "counter")
     exchange_bytes(connection, server)
@@ -830,8 +829,7 @@ def test_connection_on_the_former_gateway_survives_a_flush_of_the_routing_rules(
     connection.send(b"x")
     time.sleep(0.3)
     router.daemon.send_signal(signal.SIGCONT)
-    with expect_known_issue():
-        assert server in select.select([server, connection], [], [], 10)[0]
+    assert server in select.select([server, connection], [], [], 10)[0]
 
 
 def flush_tracked_connections(router):
@@ -844,7 +842,6 @@ def flush_tracked_connections(router):
         assert struct.unpack_from("=16xi", client.recv(100)) == (0,)
 
 
-@mark_known_issue("a flush of the tracked connections erases their slots")
 def test_connection_on_the_present_gateway_survives_a_flush_of_the_tracked_connections(network):
     router, host, _ = fail_gateway_of_connections(network, "prerouting", "counter")
     connection = open_socket(host, SERVER, socket.SOCK_STREAM)
@@ -852,9 +849,8 @@ def test_connection_on_the_present_gateway_survives_a_flush_of_the_tracked_conne
     connection.connect((SERVER, PORT))
     flush_tracked_connections(router)
     connection.sendall(b"1".zfill(12) + b"x")
-    with expect_known_issue():
-        assert select.select([connection], [], [], 10)[0]
-        assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
+    assert select.select([connection], [], [], 10)[0]
+    assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
 
 
 @mark_known_issue("the rule of a slot precedes the owner's rules of the default priority")

@@ -140,11 +140,22 @@ void queue_ipv4_marks(NftablesTable& table, const GatewaySlots& slots) {
   mark_former_reply(add_rule(kPreroutingChain, former_slot, IP_CT_DIR_REPLY), true);
 }
 
-void queue_ipv6_marks(NftablesTable& table, const GatewaySlots& slots, const Ipv6Prefix& stable_prefix,
+void queue_ipv6_marks(NftablesTable& table, const GatewaySlots& slots, const ConnectionPinner::Site& site,
                       bool retains_flows) {
+  const Ipv6Prefix& stable_prefix = site.stable_prefix;
   constexpr const char* kTcpChain = "pin_tcp";
   constexpr const char* kUdpChain = "pin_udp";
   const std::uint32_t former_slot = slots.slot ^ 1;
+  // Another program may have removed the rules of the slots, and one segment through the present gateway
+  // draws a reset.
+  table.queue_base_chain(kPostroutingChain, NF_INET_POST_ROUTING, kMarkingPriority);
+  table.queue_rule(kPostroutingChain)
+      .load_metadata(NFT_META_MARK)
+      .match_any_bit(kFormerGatewayMark)
+      .match_next_hop({slots.slot == 0 ? kTunnelNextHop : kSecondSlotNextHop, 128})
+      .match_prefix(kSource, stable_prefix)
+      .match_prefix(kDestination, kGlobalSpace)
+      .drop_packet();
   table.queue_chain(kTcpChain);
   table.queue_rule(kTcpChain).match_tcp_syn().set_connection_mark(kSlotBit, slots.slot * kSlotBit);
   // During a change, a SYN passes chains of both states. The last one must decide both of its marks.
@@ -164,6 +175,18 @@ void queue_ipv6_marks(NftablesTable& table, const GatewaySlots& slots, const Ipv
     return RuleWriter(match_protocol(table.queue_rule(chain).match_family(NFPROTO_IPV6), IPPROTO_UDP)
                           .match_connection_mark(kSlotMarks, get_packet_mark(former_slot)));
   };
+  // A node with a LAN has always tracked its connections, so one without an entry has lost it in a flush.
+  // Most are those of the present gateway.
+  for (const char* chain : kHookChains) {
+    if (!site.has_lan || slots.slot == 0) break;
+    for (const auto& [own, remote] : {std::pair{kSource, kDestination}, {kDestination, kSource}}) {
+      add_tcp_rule(chain)
+          .match_connection_status(IPS_CONFIRMED, 0)
+          .match_prefix(own, stable_prefix)
+          .match_prefix(remote, kGlobalSpace)
+          .set_connection_mark(kSlotBit, kSlotBit);
+    }
+  }
   mark_former_reply(add_tcp_rule(kPreroutingChain).match_connection_mark(kSlotBit, former_slot * kSlotBit),
                     false);
   mark_former_reply(add_former_udp_rule(kPreroutingChain), false);
@@ -210,7 +233,7 @@ void queue_chains(NftablesTable& table, const ConnectionPinner::State& state,
   if (state[0].is_bypassed) {
     queue_bypass_marks(table, state[0], site.stable_prefix);
   } else if (state[0].has_former_gateway) {
-    queue_ipv6_marks(table, state[0], site.stable_prefix, retains_ipv6_flows);
+    queue_ipv6_marks(table, state[0], site, retains_ipv6_flows);
   }
 }
 

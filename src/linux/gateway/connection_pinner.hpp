@@ -23,6 +23,10 @@ namespace vento {
 
 constexpr std::uint32_t get_slot_table(std::uint32_t slot) { return 121 + slot; }
 
+/// The IPv6 routes to the gateway of slot 1 have this next hop instead of kTunnelNextHop, so that a rule can
+/// tell which gateway a packet is about to take.
+inline constexpr Ipv6Address kSecondSlotNextHop{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 3};
+
 /// Returns the rule that a bypass needs.
 RuleEntry make_bypass_rule();
 

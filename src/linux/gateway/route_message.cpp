@@ -73,7 +73,9 @@ std::vector<IpRoute> parse_routes(const nlmsghdr& message) {
       .type = header.rtm_type,
       .flags = static_cast<std::uint8_t>(header.rtm_flags & kNextHopFlags)};
   if (!is_ipv4 && is_ipv4_prefix(route.prefix)) return {};
-  if (route.protocol == kGatewayRouteProtocol && route.locator != Ipv6Address{}) route.next_hop = {};
+  if (route.protocol == kGatewayRouteProtocol && route.locator != Ipv6Address{} &&
+      route.next_hop == kTunnelNextHop)
+    route.next_hop = {};
   if (is_ipv4 && route.prefix.length == 0) route.prefix.address = kIpv4Space.address;
   if (is_ipv4) route.prefix.length += kIpv4Space.length;
 
@@ -143,7 +145,7 @@ void queue_route_request(NetlinkClient& client, std::uint16_t type, const IpRout
     mnl_attr_nest_end(&message, metrics);
   }
   if (route.locator == Ipv6Address{}) return;
-  if (!is_ipv4) put_ip_address(message, RTA_GATEWAY, kTunnelNextHop);
+  if (!is_ipv4 && route.next_hop == Ipv6Address{}) put_ip_address(message, RTA_GATEWAY, kTunnelNextHop);
   put_attribute(message, RTA_ENCAP_TYPE, std::uint16_t{LWTUNNEL_ENCAP_IP6});
   nlattr* encapsulation = mnl_attr_nest_start(&message, RTA_ENCAP);
   put_attribute(message, LWTUNNEL_IP6_ID, kGatewayTunnelId);
