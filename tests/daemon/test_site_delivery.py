@@ -3,7 +3,6 @@
 from daemon_network import wait_until
 from edge_network import SERVER, add_lan, get_stable_address, run_script
 from edge_traffic import UdpFlow, Uplink, start_announcing
-from known_issues import expect_known_issue, mark_known_issue
 
 FIXED_PREFIX = "2001:db8:9::/48"
 
@@ -51,7 +50,6 @@ def test_own_site_reaches_a_fixed_prefix_inside_a_learned_one(network, chain):
     wait_until(lambda: site.send_ping(SERVER))
 
 
-@mark_known_issue("a site's packets follow the learned default route past a source-specific one")
 def test_site_packets_do_not_loop_at_a_source_specific_default_route(network, chain):
     gateway, router, other_gateway = chain
     Uplink(gateway, 1, prefixes=())
@@ -64,9 +62,8 @@ def test_site_packets_do_not_loop_at_a_source_specific_default_route(network, ch
     wait_until(lambda: router.query_ip(f"route show {FIXED_PREFIX} proto 118"))
     device = f"mesh-{router.name}"
     wait_until(lambda: f"from fd82::/48 iif {device} lookup 118" in gateway.run_command("ip -6 rule").stdout)
-    route = gateway.run_command(f"ip route get {SERVER} from fd82::2 iif {device}", check=False).stdout
-    with expect_known_issue():
-        assert f"dev {device} " not in route
+    command = f"ip route get {SERVER} from fd82::2 iif {device}"
+    wait_until(lambda: "No route to host" in gateway.run_command(command, check=False).stderr, 2)
 
 
 def test_lan_that_matches_interfaces_stays_with_its_gateway(network):

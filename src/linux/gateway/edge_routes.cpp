@@ -60,7 +60,17 @@ void append_uplink_routes(const Ipv6Prefix& prefix, bool is_announced, const Upl
   if (applies_to_mesh(*uplink) && !is_too_short) return;
   std::vector<Ipv6Prefix> sources(kMeshSpaces.begin(), kMeshSpaces.end());
   for (const IpRoute& route : fixed_prefix_routes) {
-    if (applies_to_mesh(*uplink) && kUniqueLocalSpace.contains(route.prefix)) sources.push_back(route.prefix);
+    if (!kUniqueLocalSpace.contains(route.prefix)) continue;
+    if (applies_to_mesh(*uplink)) {
+      sources.push_back(route.prefix);
+    } else if (is_announced && prefix != kDefaultPrefix && !uplink->source.contains(route.prefix)) {
+      // The uplink refuses the addresses of that site, which are not masqueraded.
+      routes.push_back({.prefix = prefix,
+                        .source = route.prefix,
+                        .metric = kEdgeRouteMetric,
+                        .interface_index = kLoopbackIndex,
+                        .type = RTN_UNREACHABLE});
+    }
   }
   const auto overrides_uplink = [&](const IpRoute& route) {
     return covers_prefix(route.prefix, prefix) && route.prefix.length > uplink->prefix.length;
