@@ -152,6 +152,8 @@ void queue_ipv6_marks(NftablesTable& table, const GatewaySlots& slots, const Con
   table.queue_rule(kPostroutingChain)
       .load_metadata(NFT_META_MARK)
       .match_any_bit(kFormerGatewayMark)
+      .load_metadata(NFT_META_MARK)
+      .match_any_bit(get_packet_mark(former_slot))
       .match_next_hop({slots.slot == 0 ? kTunnelNextHop : kSecondSlotNextHop, 128})
       .match_prefix(kSource, stable_prefix)
       .match_prefix(kDestination, kGlobalSpace)
