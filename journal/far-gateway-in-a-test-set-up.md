@@ -10,3 +10,6 @@ The adjacent gateway's route may also have been late.
 **Change.** These set-ups configure equal link costs, and wait for the default route to the adjacent gateway before their first packet. No assertion, fault or timeout changed.
 
 **Open in the daemon.** A session stays with its gateway, so a cost that is wrong for a moment can leave a home with a farther gateway than necessary. These tests no longer show that.
+
+**Second look.** With the default costs, the 40 set-ups passed twice, and two failed in a third run, at loads of 50 to 100 on 32 cores. A veth link measured 2 in most of 56 readings, but also 3 and 4,
+so one hop can equal two. A restarted daemon's links cost 16 for about 0.1 s, in which another gateway takes a fixed prefix. The tests of `test_gateway_choice.py`, whose near gateway announces first, use the defaults again. The others keep equal costs.

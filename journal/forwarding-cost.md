@@ -70,7 +70,16 @@ The totals have the noise of 0.7, and the last column has none. Only the first l
 | A flow table | It skips the checks that end a flow when its route or the policy changes, and the test kernel lacks it |
 | A BPF program that forwards at the ingress of a mesh interface | It could reach the relay's target, but bypasses the operator's own firewall, and needs further modules and a capability |
 
+## Why fewer rules cannot reach the target
+
+One further run gave 34.7 (home) and 34.0 (gateway) for IPv6, 31.7 and 30.2 for IPv4, and 16.0 for a relay with another interface. Of the home's 34.7, `nf_tables` has 8.6, and the functions that mostly it calls
+(`memcmp`, `strncpy`, `ipv6_find_hdr`, `nft_ct`, `nf_hook_slow` and a part of `__bzero`) about 3.9. The other 22 agree with the floor above. Counted from the ruleset, a packet passes about 9 base chains and 39 rules,
+as the mean of both directions; the outer packet of the tunnel accounts for 4 of those chains. At about 0.45 for an empty chain, the chains alone use up the target.
+
+By the same count, a shortcut for the tunnel's packets before each lookup in a set of interface names, and an earlier exit for established connections, would save about 1.5, or twice the noise. They were not built.
+Linux 6.9 can keep an owned table after its owner's exit, which would replace the guard table and save its 1.8. Debian 12 and OpenWrt 24.10 have older kernels.
+
 ## One data path
 
-A home's first IPv6 packets still follow the hop-by-hop route. Offers now have the gateway's locator, so a home could install the tunnel route before its first packet, and the firewall needs no change for that.
-It would end the known issue of a nearest gateway that changes before the first answer. The hop-by-hop path would stay for fixed prefixes, gateways without a stable address, and 0.3.0. It was not built.
+A home's first IPv6 packets still follow the hop-by-hop route. Offers have the gateway's locator, so a home could install the tunnel route before its first packet, and the firewall needs no change for that.
+It was not built: the hop-by-hop path must stay for fixed prefixes, gateways without a stable address, and 0.3.0, so no path would go.

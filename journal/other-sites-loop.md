@@ -6,4 +6,4 @@
 - **Fix:** while a learned fixed prefix overrides the uplink's route, the gateway also installs that route for `fc00::/7` and `2000::/3`.
 - **Cost:** two routes for each such announced prefix.
 - **Test:** `test_public_site_reaches_a_fixed_prefix_inside_a_learned_one` and `test_own_site_reaches_a_fixed_prefix_inside_a_learned_one` fail without the fix.
-- **Open:** if the gateway's default route is source-specific, a site's packets still follow a learned route back into the mesh, as in 0.2.0. The uplink accepts no such source and only mesh addresses are masqueraded, so they are undeliverable without the loop too. An `unreachable` route for those sources should end the loop, and was not tried. `test_site_packets_do_not_loop_at_a_source_specific_default_route` is expected to fail.
+- **Source-specific default route:** the uplink accepts no address of a unique local site, and only mesh addresses are masqueraded. An `unreachable` route for each such site ends that loop (`test_site_packets_do_not_loop_at_a_source_specific_default_route`). A public site inside a learned fixed prefix was not tested.

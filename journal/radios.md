@@ -32,7 +32,8 @@ The first version of the station rate test failed five of ten: its two paths dif
 - Turning `mesh_fwding` off, or ignoring peers that are no stations, would cut off whoever relies on a mesh point without Vento.
 - Treating a radio without stations as one without carrier is simpler, but a driver that lists none would lose all its neighbors.
 - WireGuard selects the peer by the destination, and checks the source against the same table. The daemon would have to copy its routes into `allowed-ips`, which is the
-  operator's access policy, and asymmetric paths would still be dropped. One device per peer has neither problem.
+  operator's access policy, and asymmetric paths would still be dropped. One device per peer has neither problem, nor has a VXLAN device on top of the WireGuard device, which a test now covers.
+  The daemon does not create that device: a leaf cannot tell that its one peer has several, and the inner addresses of the peers are not in its `allowed-ips`.
 - A request for the family `nl80211` by name loads `cfg80211` on a host without radios, so the daemon dumps the families. A host with only virtual links opens no socket.
 - The reader takes 12.5 kB on MIPS.
 

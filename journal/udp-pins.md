@@ -26,9 +26,32 @@ A review by another model found that the IPv6 flow which starts a session, such 
 
 ## Open
 
-- A flow that never pauses keeps `ventoctl drain` waiting, as a TCP connection does.
 - An IPv6 SYN that is unanswered while a refusal restores the former gateway keeps the wrong slot, so the next change resets that connection. Before, that applied only to a return to slot 0. This is from the code, and has no test.
 - After a downgrade, 0.3.0 does not know the IPv4 connections that were opened before it. Its next failover leaves their UDP flows with the old lease until they pause, as one run with real daemons confirmed.
-- A release dumps the tracking table before the routes change, and the kernel walks one hash table for all namespaces of a host. With 260 real homes without a LAN on one host, a failover took up to 5.5 and 5.8 s,
-  although all had chosen their gateway after 1.2 s. Such homes have no recorded flow and now skip the dump: 1.4 s, in one run on a host with less load. Homes with a LAN still dump, which was not
-  measured with many homes or on a router. Releasing after the route change would let new connections go first.
+- The end of a lease still dumps the table, 50 s after a failover.
+
+## A release without a dump
+
+A release dumped the tracking table once for each IP version. The kernel walks all 262,144 buckets of the test host under a mutex that all namespaces share: 16 ms for each dump, by `strace`.
+A router's table is smaller, but the daemon reads and removes every idle flow too. Real homes with a LAN on one host, and the time until a flow of 20 packets/s has a reply through the next gateway; one run each:
+
+| Homes | Release | IPv6: p50, p99 in s | IPv4 | The homes had chosen, p99 |
+|--:|---|--:|--:|--:|
+| 4 | Dumps after the route change | 1.39, 1.41 | 1.44, 1.46 | 1.36 |
+| 50 | The same, two runs | 2.27, 2.74; 2.17, 2.79 | 2.65, 2.95; 2.75, 2.95 | 1.38; 1.35 |
+| 50 | No dump (chosen) | 1.31, 1.38 | 1.36, 1.47 | 1.35 |
+
+A rule now gives a released IPv6 flow the present slot. An IPv4 flow needs a new translation, so a rule lists the flows that still send through the former gateway, and the daemon removes those entries by their tuple.
+**The price** is the packet that lists the flow, and up to 0.2 s: at 2 packets/s, IPv4 flows of 55 homes resumed 0.5 s after the IPv6 ones. An IPv6 flow that is idle for as long as the former gateway is kept retains that slot,
+and moves at the next voluntary change instead of staying.
+
+| Rejected by reasoning | Why |
+|---|---|
+| The dump in a thread | The flows still wait for the mutex, and the daemon has one thread |
+| Listing the flows before the change | A set update for every packet of every home |
+| A tracking zone for each slot | Other firewalls and inbound flows would have to agree on the zone |
+
+## A drain with a flow that never pauses
+
+A VPN kept `ventoctl drain` waiting for good. Ignoring UDP in the count would call the unplugging safe during a call that began a minute earlier. A home therefore releases its flows when the former gateway has reported
+a drain for 5 min. With real daemons, two flows of 10 packets/s moved after 300.2 and 300.4 s without a lost packet, and the command returned after 322 s (one run).

@@ -7,7 +7,7 @@ import sys
 import time
 
 import pytest
-from daemon_network import start_mesh, wait_until
+from daemon_network import EQUAL_COST_FLAGS, start_mesh, wait_until
 from edge_network import SERVER as INTERNET_SERVER
 from edge_network import add_lan, run_script, send_datagram, start_server, transfer_bytes
 from edge_traffic import open_socket
@@ -146,7 +146,7 @@ def test_pinned_node_keeps_own_and_transit_errors_valid(network, is_transit):
     near_gateway, router, relay, client, far_gateway = hosts = network.add_chain(5)
     set_link_mtu(relay, client, 1420)
     disable_segmentation_offload(hosts)
-    start_mesh(hosts)
+    start_mesh(hosts, *EQUAL_COST_FLAGS)
     pin_connections(network, router, near_gateway, far_gateway)
     router.add_firewall_rule("forward", "ct state invalid drop")
     router.add_firewall_rule("input", "ct state invalid drop")
@@ -158,7 +158,7 @@ def fail_over_to_fragmented_session(network):
     """Returns a router whose former gateway has slot 0."""
     near_gateway, router, relay, far_gateway = hosts = network.add_chain(4)
     set_link_mtu(relay, far_gateway, 1280)
-    start_mesh(hosts)
+    start_mesh(hosts, *EQUAL_COST_FLAGS)
     pin_connections(network, router, near_gateway, far_gateway)
     wait_until(lambda: router.send_ping(f"-M do -s 1232 {INTERNET_SERVER}"))
     wait_until(lambda: "2000::/3" in router.run_command("ip -6 route show table 128", check=False).stdout)
@@ -191,7 +191,7 @@ def test_session_on_an_ordinary_path_inherits_no_fragmentation_from_the_former_g
     """The daemon would send the former gateway's queued segments to the present one."""
     near_gateway, router, _, far_gateway = hosts = network.add_chain(4)
     set_link_mtu(near_gateway, router, 1280)
-    start_mesh(hosts)
+    start_mesh(hosts, *EQUAL_COST_FLAGS)
     pin_connections(network, router, near_gateway, far_gateway)
 
     def list_former_routes():
@@ -208,7 +208,7 @@ def test_failover_between_fragmented_sessions_sends_no_segment_to_the_other_gate
     near_gateway, router, relay, far_gateway = hosts = network.add_chain(4)
     for neighbor in near_gateway, relay:
         set_link_mtu(router, neighbor, 1280)
-    start_mesh(hosts)
+    start_mesh(hosts, *EQUAL_COST_FLAGS)
     for index, gateway in enumerate((near_gateway, far_gateway)):
         add_gateway(network, gateway, index)
         gateway.add_firewall_rule("prerouting", 'iifname "vento-stable" tcp dport 7 counter drop')

@@ -13,7 +13,7 @@ from ipaddress import ip_address
 from pathlib import Path
 
 import pytest
-from daemon_network import start_mesh, wait_until, wait_until_settled
+from daemon_network import EQUAL_COST_FLAGS, start_mesh, wait_until, wait_until_settled
 from edge_network import (
     IPV4_SERVER,
     IPV4_UPLINK_ADDRESS,
@@ -170,8 +170,8 @@ def test_ipv4_state_is_restored(network, pair):
 
 
 def test_downloads_survive_renumbering_a_nearer_gateway_and_restarts(network):
-    router, _, gateway = small_island = network.start_chain(3)
-    large_island = network.start_chain(5)
+    router, _, gateway = small_island = network.start_chain(3, *EQUAL_COST_FLAGS)
+    large_island = network.start_chain(5, *EQUAL_COST_FLAGS)
     add_gateway(network, gateway)
     add_gateway(network, large_island[0], 1)
     host = add_home(network, router)
@@ -194,7 +194,7 @@ def test_downloads_survive_renumbering_a_nearer_gateway_and_restarts(network):
 
 @pytest.mark.parametrize("has_lan", [True, False])
 def test_downloads_survive_outages_that_change_the_gateway(network, has_lan):
-    near, router, _, far = network.start_chain(4)
+    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     add_gateway(network, near)
     add_gateway(network, far, 1)
     wait_for_default_route(router, near)
@@ -226,7 +226,7 @@ def test_downloads_survive_outages_that_change_the_gateway(network, has_lan):
 
 @pytest.mark.parametrize("has_lan", [True, False])
 def test_connection_survives_an_outage_beside_a_gateway_without_sessions(network, has_lan):
-    near, router, _, far = network.start_chain(4)
+    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     add_gateway(network, near)
     add_gateway(network, far, 1)
     wait_for_default_route(router, near)
@@ -249,7 +249,7 @@ def test_connection_survives_an_outage_beside_a_gateway_without_sessions(network
 
 @pytest.mark.parametrize("start", ["before_withdrawal", "before_restart", "before_confirmation"])
 def test_download_stays_with_a_gateway_that_has_withdrawn_once(network, start):
-    near, router, _, far = nodes = network.start_chain(4)
+    near, router, _, far = nodes = network.start_chain(4, *EQUAL_COST_FLAGS)
     add_gateway(network, near)
     far_upstream = add_gateway(network, far, 1)
     wait_for_default_route(router, near)
@@ -382,7 +382,7 @@ def test_packet_before_a_replacement_of_the_firewall_starts_a_session(network, p
 
 @pytest.mark.parametrize("fault", ["power", "carrier", "upstream"])
 def test_new_connections_work_after_a_gateway_fails(network, fault):
-    near, router, _, far = network.start_chain(4)
+    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     near_upstream = add_gateway(network, near)
     far_upstream = add_gateway(network, far, 1)
     wait_for_default_route(router, near)
@@ -461,7 +461,7 @@ def test_bogon_routes_withdraw_no_gateway(network):
     ],
 )
 def test_download_survives_the_loss_of_its_session_route(network, command, has_lan):
-    near, router, _, far = network.start_chain(4)
+    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     add_gateway(network, far, 1)
     client = add_home(network, router) if has_lan else router
     wait_until(lambda: send_datagram(client, SERVER) and router.get_report("status")["ipv6_gateway"])
@@ -482,7 +482,7 @@ def test_download_survives_the_loss_of_its_session_route(network, command, has_l
 
 @pytest.mark.parametrize("has_other_gateway", [True, False])
 def test_downloads_survive_a_failed_health_check(network, has_other_gateway):
-    near, router, _, far = network.start_chain(4)
+    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     upstream = add_gateway(network, near)
     host = add_home(network, router)
     wait_for_session(router, host, near)
@@ -517,7 +517,7 @@ def test_gateway_keeps_the_routes_of_its_clients_when_its_own_lease_ends(network
 
 
 def test_connection_from_before_the_session_survives_an_outage(network):
-    near, router, _, far = network.start_chain(4)
+    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     add_gateway(network, near)
     add_gateway(network, far, 1)
     wait_until_settled([near, router, far])
@@ -611,7 +611,7 @@ def test_udp_burst_in_a_deep_queue_keeps_the_health_check(network):
 
 
 def test_idle_connection_survives_a_nearer_gateway_before_the_first_answer(network):
-    near, router, _, far = network.start_chain(4)
+    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     add_gateway(network, far, 1)
     wait_until_settled([near, router, far])
     far.add_firewall_rule("input", "udp dport 26904 drop")
@@ -721,7 +721,7 @@ def open_connections(network, client, upstream):
 def fail_gateway_of_connections(network, hook, rule):
     """Returns a home router, its client, and for each of SERVERS both ends of a connection through the former
     gateway. That gateway's tunnel has failed, and works again."""
-    near, router, _, far = network.start_chain(4)
+    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     upstream = add_gateway(network, near)
     add_gateway(network, far, 1)
     wait_for_default_route(router, near)
@@ -744,7 +744,7 @@ def exchange_bytes(connection, server):
 
 
 def test_connections_survive_restarts_of_the_home_during_an_outage(network):
-    near, router, _, far = network.start_chain(4)
+    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     upstream = add_gateway(network, near)
     host = add_home(network, router)
     wait_for_session(router, host, near)
@@ -770,7 +770,7 @@ def test_connections_survive_restarts_of_the_home_during_an_outage(network):
 
 
 def test_handshakes_during_failovers_complete(network):
-    near, router, _, far = network.start_chain(4)
+    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     add_gateway(network, near)
     host = add_home(network, router)
     wait_for_session(router, host, near)
@@ -865,7 +865,7 @@ def test_routing_rule_for_the_lan_applies_beside_a_former_gateway(network):
 
 
 def test_ipv4_failover_is_quick_beside_a_late_rule_that_restores_marks(network):
-    near, router, _, far = network.start_chain(4)
+    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     add_gateway(network, near)
     host = add_home(network, router)
     add_gateway(network, far, 1)
@@ -894,7 +894,7 @@ def test_routing_rule_for_a_mark_applies_beside_a_former_gateway(network, hook):
 
 
 def test_former_gateway_of_a_gateway_does_not_take_the_replies_to_its_clients(network):
-    router, gateway, near, far = network.start_chain(4)
+    router, gateway, near, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     add_gateway(network, gateway)
     host = add_home(network, router)
     upstream = add_gateway(network, near, 1)
@@ -913,7 +913,7 @@ def test_former_gateway_of_a_gateway_does_not_take_the_replies_to_its_clients(ne
     [21000, pytest.param(20000, marks=mark_known_issue("a gateway keeps unanswered handshakes", True))],
 )
 def test_port_of_an_unanswered_handshake_works_after_a_return_to_its_gateway(network, second_port):
-    near, router, _, far = network.start_chain(4)
+    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     upstream = add_gateway(network, near)
     host = add_home(network, router)
     wait_for_session(router, host, near)

@@ -8,7 +8,7 @@ from functools import partial
 from ipaddress import ip_address
 
 import pytest
-from daemon_network import start_mesh, wait_until, wait_until_settled
+from daemon_network import EQUAL_COST_FLAGS, start_mesh, wait_until, wait_until_settled
 from edge_network import (
     IPV4_SERVER,
     SERVER,
@@ -245,7 +245,7 @@ def test_transit_traffic_ignores_the_vpn_of_a_relay(network, prefixes):
 
 @pytest.mark.parametrize("forwards_echo", [True, False])
 def test_restart_of_the_gateway_keeps_a_one_way_flow(network, forwards_echo):
-    near, client, _, far = network.start_chain(4)
+    near, client, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
     if not forwards_echo:
         near.add_firewall_rule("forward", "icmpv6 type echo-request drop")
@@ -258,14 +258,14 @@ def test_restart_of_the_gateway_keeps_a_one_way_flow(network, forwards_echo):
         time.sleep(1)
         near.stop_daemon()
         time.sleep(2.5)
-        near.start_daemon()
+        near.start_daemon(*EQUAL_COST_FLAGS)
         time.sleep(2)
     assert list_sources(far_uplink.upstream) == []
 
 
 @pytest.mark.parametrize("trigger", ["ipv6_disabled", "nexthop_flush"])
 def test_restart_of_a_gateway_without_a_health_check_keeps_a_one_way_flow(network, trigger):
-    near, client, _, far = network.start_chain(4)
+    near, client, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
     if trigger == "ipv6_disabled":
         near.run_command("sysctl net.ipv6.conf.wan1.disable_ipv6=1")
@@ -281,7 +281,7 @@ def test_restart_of_a_gateway_without_a_health_check_keeps_a_one_way_flow(networ
             wait_until(lambda: near.run_command("ip nexthop").stdout, RECOVERY_TIMEOUT_S)
         near.stop_daemon()
         time.sleep(2.5)
-        near.start_daemon()
+        near.start_daemon(*EQUAL_COST_FLAGS)
         time.sleep(1)
     assert list_sources(far_uplink.upstream) == []
 
@@ -302,7 +302,7 @@ def start_colliding_gateways(network):
     while (destination := draw_offer_destination(near)) not in states:
         states[destination] = (near.state_directory / "state").read_bytes()
     (far.state_directory / "state").write_bytes(states[destination])
-    start_mesh(hosts)
+    start_mesh(hosts, *EQUAL_COST_FLAGS)
     return hosts
 
 
@@ -350,7 +350,7 @@ def test_client_probes_both_gateways_that_start_together(network):
     ids=["both_checks", "ipv6_check", "no_check", "check_in_the_site"],
 )
 def test_gateway_without_a_daemon_keeps_its_clients_exactly_while_it_delivers(network, health_check, fault):
-    near, client, _, far = network.start_chain(4)
+    near, client, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
     start_announcing(near, f'announce = "default"\nhealth-check = {health_check}')
     host = add_home(network, client)
@@ -372,7 +372,7 @@ def test_gateway_without_a_daemon_keeps_its_clients_exactly_while_it_delivers(ne
 
 @mark_known_issue("without an echo address, a gateway's kernel answers for its lost uplink")
 def test_gateway_without_an_echo_address_is_left_with_its_uplink(network):
-    near, client, _, far = network.start_chain(4)
+    near, client, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
     rule = f"iifname vento-stable ip6 daddr != {get_stable_address(near)} icmpv6 type echo-request drop"
     near.add_firewall_rule("input", rule)
@@ -389,7 +389,7 @@ def test_gateway_without_an_echo_address_is_left_with_its_uplink(network):
 
 
 def test_other_path_to_the_health_check_host_hides_no_failure(network):
-    near, client, _, far = network.start_chain(4)
+    near, client, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     other_server = "2001:db8:a::1"
     near_uplink, far_uplink = (
         Uplink(node, index, servers=[*SERVERS, other_server]) for index, node in ((1, near), (2, far))
@@ -408,7 +408,7 @@ def test_other_path_to_the_health_check_host_hides_no_failure(network):
 def test_small_packets_need_no_daemon_on_a_path_with_the_minimum_mtu(network):
     gateway, router = hosts = network.add_chain(2)
     set_link_mtu(gateway, router, 1280)
-    start_mesh(hosts)
+    start_mesh(hosts, *EQUAL_COST_FLAGS)
     uplink = Uplink(gateway, 1)
     start_announcing(gateway)
     host = add_home(network, router)
@@ -428,7 +428,7 @@ def test_small_packets_need_no_daemon_on_a_path_with_the_minimum_mtu(network):
 def test_restored_mark_does_not_send_large_packets_past_the_fragmenter(network):
     client, relay, router = hosts = network.add_chain(3)
     set_link_mtu(client, relay, 1280)
-    start_mesh(hosts)
+    start_mesh(hosts, *EQUAL_COST_FLAGS)
     host, setting = add_lan(network, router)
     assert router.reload_daemon(setting + 'expose = "::5"') is None
     for hook, kind in (("prerouting", "filter"), ("output", "route")):
@@ -446,7 +446,7 @@ def test_restored_mark_does_not_send_large_packets_past_the_fragmenter(network):
 def test_restored_mark_does_not_send_packets_for_an_announced_prefix_to_the_gateway(network):
     gateway, router, peer = hosts = network.add_chain(3)
     set_link_mtu(gateway, router, 1280)
-    start_mesh(hosts)
+    start_mesh(hosts, *EQUAL_COST_FLAGS)
     Uplink(gateway, 1)
     start_announcing(gateway)
     host, setting = add_lan(network, router)
@@ -476,7 +476,7 @@ def test_restored_mark_does_not_send_packets_for_an_announced_prefix_to_the_gate
 def test_small_packet_rules_keep_the_marks_of_packets_outside_the_tunnel(network):
     peer, router = hosts = network.add_chain(2)
     set_link_mtu(peer, router, 1280)
-    start_mesh(hosts)
+    start_mesh(hosts, *EQUAL_COST_FLAGS)
     host, setting = add_lan(network, router)
     assert router.reload_daemon(setting) is None
     add_home_uplink(network, router)
@@ -557,7 +557,7 @@ def test_small_transit_packets_ignore_the_fragmented_session_of_a_relay(network)
     near = network.add_host()
     network.add_link(relay, near)
     set_link_mtu(relay, hop, 1280)
-    start_mesh([*hosts, near])
+    start_mesh([*hosts, near], *EQUAL_COST_FLAGS)
     assert client.reload_daemon("no-stable-address = true") is None
     near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
     start_announcing(far)
@@ -586,7 +586,7 @@ def test_restarted_gateway_keeps_announcing_until_its_first_probes_time_out(netw
 
 
 def test_traffic_through_another_gateway_does_not_hide_a_failure(network):
-    near, client, _, far = network.start_chain(4)
+    near, client, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
     far_uplink.upstream.run_command(f"ip route add fc00::/7 via {far_uplink.addresses[SERVER]}")
     start_announcing(near)
@@ -618,7 +618,7 @@ def test_ipv4_routes_follow_the_path_mtu_without_session_messages(network):
     router, first_relay, second_relay, gateway = nodes = network.add_chain(4)
     for node, peer in ((first_relay, second_relay), (second_relay, first_relay)):
         node.run_command(f"ip link set mesh-{peer.name} mtu 1400")
-    start_mesh(nodes)
+    start_mesh(nodes, *EQUAL_COST_FLAGS)
     uplink = Uplink(gateway, 1)
     start_announcing(gateway)
     host = add_home(network, router)
@@ -629,7 +629,7 @@ def test_ipv4_routes_follow_the_path_mtu_without_session_messages(network):
 
 @pytest.mark.parametrize("setting", ["accept-gateways", "accept-prefixes"])
 def test_accept_list_of_a_relay_does_not_restrict_the_home_behind_it(network, setting):
-    router, relay, near, far = network.start_chain(4)
+    router, relay, near, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     value = get_stable_address(near) if setting == "accept-gateways" else "2001:db8:8::/48"
     assert relay.reload_daemon(f'{setting} = "{value}"') is None
     near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
@@ -719,7 +719,7 @@ def test_doctor_fails_if_a_firewall_blocks_only_ipv4(network, pair):
 @pytest.mark.parametrize("has_second_gateway", [False, True])
 @pytest.mark.parametrize("role", ["relay", "gateway"])
 def test_restart_loses_no_traffic_to_a_fixed_prefix(network, role, has_second_gateway):
-    gateway, relay, client, _, _, far = nodes = network.start_chain(6)
+    gateway, relay, client, _, _, far = nodes = network.start_chain(6, *EQUAL_COST_FLAGS)
     uplink = Uplink(gateway, 1)
     Uplink(far, 2)
     start_announcing(gateway, FIXED_GATEWAY)
@@ -731,10 +731,27 @@ def test_restart_loses_no_traffic_to_a_fixed_prefix(network, role, has_second_ga
         time.sleep(2)
         node.stop_daemon()
         time.sleep(1.5)
-        node.start_daemon()
+        node.start_daemon(*EQUAL_COST_FLAGS)
         wait_until_settled(nodes)
         time.sleep(4)
     assert set(sources) == {uplink.addresses[SERVER]}
+
+
+@mark_known_issue("the links of a restarted daemon cost 16 until they are measured", is_intermittent=True)
+def test_restart_of_a_relay_with_measured_costs_keeps_the_gateway_of_a_fixed_prefix(network):
+    gateway, relay, client, *_, far = nodes = network.start_chain(8)
+    uplink = Uplink(gateway, 1)
+    Uplink(far, 2)
+    for node in (gateway, far):
+        start_announcing(node, FIXED_GATEWAY)
+    flow = UdpFlow(client, SERVER)
+    uplink.wait_for_flows([flow])
+    with repeat_in_background(lambda: flow.query_source(5), 0.002) as sources:
+        relay.stop_daemon()
+        relay.start_daemon()
+        wait_until_settled(nodes)
+    with expect_known_issue():
+        assert set(sources) == {uplink.addresses[SERVER]}
 
 
 def test_learned_prefix_changes_no_source_towards_an_own_subnet_inside_it(network, pair):

@@ -1,6 +1,6 @@
 """Sites and LANs keep the right route beside the routes that other gateways announce."""
 
-from daemon_network import wait_until
+from daemon_network import EQUAL_COST_FLAGS, wait_until
 from edge_network import SERVER, add_lan, get_stable_address, run_script
 from edge_traffic import UdpFlow, Uplink, start_announcing
 
@@ -67,11 +67,11 @@ def test_site_packets_do_not_loop_at_a_source_specific_default_route(network, ch
 
 
 def test_lan_that_matches_interfaces_stays_with_its_gateway(network):
-    near, router, _, far = network.start_chain(4)
+    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     host, setting = add_lan(network, router)
     router.stop_daemon()
     router.config_path.write_text(setting + 'interfaces = ["mesh*", "lan*"]')
-    router.start_daemon()
+    router.start_daemon(*EQUAL_COST_FLAGS)
     Uplink(near, 1)
     far_uplink = Uplink(far, 2)
     start_announcing(far)
