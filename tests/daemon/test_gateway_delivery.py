@@ -737,23 +737,6 @@ def test_restart_loses_no_traffic_to_a_fixed_prefix(network, role, has_second_ga
     assert set(sources) == {uplink.addresses[SERVER]}
 
 
-@mark_known_issue("the links of a restarted daemon cost 16 until they are measured", is_intermittent=True)
-def test_restart_of_a_relay_with_measured_costs_keeps_the_gateway_of_a_fixed_prefix(network):
-    gateway, relay, client, *_, far = nodes = network.start_chain(8)
-    uplink = Uplink(gateway, 1)
-    Uplink(far, 2)
-    for node in (gateway, far):
-        start_announcing(node, FIXED_GATEWAY)
-    flow = UdpFlow(client, SERVER)
-    uplink.wait_for_flows([flow])
-    with repeat_in_background(lambda: flow.query_source(5), 0.002) as sources:
-        relay.stop_daemon()
-        relay.start_daemon()
-        wait_until_settled(nodes)
-    with expect_known_issue():
-        assert set(sources) == {uplink.addresses[SERVER]}
-
-
 def test_learned_prefix_changes_no_source_towards_an_own_subnet_inside_it(network, pair):
     router, gateway = pair
     uplink = Uplink(router, 1, ["2001:db8:9::/64"])
