@@ -202,6 +202,21 @@ def test_handshakes_that_a_silent_gateway_lost_complete_through_the_next(town):
     wait_until(lambda: set(list_sources(far_uplink.upstream)) >= set(far_uplink.addresses.values()), 20)
 
 
+def test_running_ping_follows_a_failover(town):
+    _, host, near_uplink, far_uplink = town
+    # The size tells these requests from the daemon's.
+    for uplink in (near_uplink, far_uplink):
+        uplink.upstream.add_firewall_rule("input", "icmp type echo-request ip length 528 counter")
+    host.start_process(["ping", "-q", "-s", "500", "-i", "0.05", SERVERS[1]])
+
+    def has_requests(uplink):
+        return "packets 0 " not in uplink.upstream.run_command("nft list table inet test").stdout
+
+    wait_until(lambda: has_requests(near_uplink))
+    drop_tunnel_packets(near_uplink.router)
+    wait_until(lambda: has_requests(far_uplink), 10)
+
+
 def test_udp_flow_gets_a_lease_that_changed_without_a_daemon(town):
     router, host, near_uplink, far_uplink = town
     flow = UdpFlow(host, SERVERS[1])
