@@ -9,7 +9,6 @@ namespace {
 
 /// No rule refers to this table.
 constexpr std::uint32_t kNameConflictTable = 127;
-constexpr Duration kRouteCheckInterval = 1s;
 
 /// The kernel replaces a metric of 0.
 std::uint32_t compute_name_metric(const std::string& host_name) {
@@ -44,7 +43,7 @@ void NameConflictTable::restore_conflict() {
 
 void NameConflictTable::update_route(Instant now, bool is_stopping) {
   if (route_ && now >= check_at_) {
-    check_at_ = now + kRouteCheckInterval;
+    check_at_ = now + kKernelCheckInterval;
     load_route();
   }
   std::optional<IpRoute> route;

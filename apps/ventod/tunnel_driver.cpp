@@ -5,6 +5,7 @@
 #include "os/clock.hpp"
 #include "os/link_socket.hpp"
 #include "os/special_prefixes.hpp"
+#include "tunnel/devices.hpp"
 
 namespace vento {
 namespace {
@@ -12,7 +13,6 @@ namespace {
 /// A datagram may cost a key agreement, so a flood must not delay the link layer for long.
 constexpr int kMaxReadsPerDispatch = 64;
 constexpr int kSocketBufferSize = 1 << 20;
-constexpr Duration kFilterCheckInterval = 1s;
 
 /// Returns true if another program may cause `error`, unlike a missing kernel feature or privilege.
 bool is_temporary_error(int error) {
@@ -53,7 +53,7 @@ void TunnelDriver::poll(Instant now) {
   if (stale_packet_count_ > 0) receive_user_packets();
   const KernelCounters previous = std::exchange(kernel_counters_, kernel_.get_counters());
   if (now >= next_filter_check_) {
-    next_filter_check_ = now + kFilterCheckInterval;
+    next_filter_check_ = now + kKernelCheckInterval;
     needs_setup_ |= std::exchange(has_lost_route_, false) || (filter_ && !filter_->is_installed());
     needs_setup_ |= !is_active() && std::exchange(is_failure_temporary_, false);
     if (!needs_setup_) update_small_packet_rules();

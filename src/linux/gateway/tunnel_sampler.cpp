@@ -17,8 +17,6 @@ constexpr int kSamplerBufferSize = 32 << 10;
 constexpr int kMaxReadCount = 128;
 /// Packets that have waited longer belong to an earlier silence.
 constexpr Duration kMaxReadInterval = 500ms;
-/// Closing a packet socket waits for an RCU grace period.
-constexpr Duration kSamplerLifetime = 60s;
 
 }  // namespace
 
@@ -64,7 +62,7 @@ std::vector<SampledPacket> TunnelSampler::read_packets(Instant now, InterfaceInd
 }
 
 void TunnelSampler::close_idle_socket(Instant now) {
-  if (now > last_read_time_ + kSamplerLifetime) socket_ = FileDescriptor();
+  if (now > last_read_time_ + kPacketSocketLifetime) socket_ = FileDescriptor();
 }
 
 }  // namespace vento

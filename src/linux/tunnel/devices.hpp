@@ -20,6 +20,12 @@ inline constexpr std::uint8_t kVxlanNetworkId = 1;
 /// The next hop of the IPv6 routes through both devices. Without one, the kernel would create a neighbor
 /// entry for every destination.
 inline constexpr Ipv6Address kTunnelNextHop{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2};
+/// Kernel state that changes without a notification is read, and a refused request repeated, at this
+/// interval.
+inline constexpr Duration kKernelCheckInterval = 1s;
+/// An unused packet socket on the tunnel stays open this long. Closing it waits for an RCU grace period,
+/// which must not delay the repair of a fault.
+inline constexpr Duration kPacketSocketLifetime = 60s;
 inline constexpr std::size_t kVxlanHeaderSize = 8;
 /// The outer IPv6, UDP and VXLAN headers.
 inline constexpr std::uint32_t kTunnelOverhead = 56;

@@ -6,6 +6,7 @@
 
 #include "os/files.hpp"
 #include "os/special_prefixes.hpp"
+#include "tunnel/devices.hpp"
 
 namespace vento {
 namespace {
@@ -19,7 +20,6 @@ constexpr std::size_t kMaxPrefixFileSize = 4096;
 constexpr int kFinalAdvertisementCount = 3;
 constexpr std::size_t kMaxLanNameSize = 15;
 constexpr std::uint32_t kMinLanMtu = 1280;
-constexpr Duration kLanRetryInterval = 2s;
 constexpr Duration kFileCheckInterval = 5s;
 constexpr Duration kWriteRetryInterval = 60s;
 
@@ -129,7 +129,7 @@ void LanTable::update_interfaces(Instant now) {
       if (index == configured_index) lan_index_ = index;
     } catch (const std::system_error& error) {
       advertisers_.erase(index);
-      update_at_ = std::min(update_at_, now + kLanRetryInterval);
+      update_at_ = std::min(update_at_, now + kKernelCheckInterval);
       if (index == configured_index) error_ = error.what();
     }
   }

@@ -18,13 +18,10 @@
 namespace vento {
 namespace {
 
-constexpr Duration kRouteCheckInterval = 1s;
 constexpr std::size_t kMaxRoutesPerCheck = 64;
 constexpr int kMaxSegmentsPerCheck = 256;
 /// A router may limit its errors to one per second for each source.
 constexpr Duration kFailureLifetime = 5s;
-/// Closing a packet socket waits for an RCU grace period, which must not delay the repair of the same fault.
-constexpr Duration kSocketLifetime = 120s;
 constexpr std::size_t kMaxFailedPrefixCount = 512;
 constexpr std::size_t kMaxSegmentCount = 1024;
 /// A sender backs off to this timeout, which limits the load of its retransmissions.
@@ -63,14 +60,14 @@ void NoRouteNotifier::record_failure(Instant now, const Ipv6Prefix& prefix) {
 
 void NoRouteNotifier::poll(Instant now, InterfaceIndex tunnel_index, const GatewayRoutes& gateway_routes) {
   if (now < next_check_) return;
-  next_check_ = now + kRouteCheckInterval;
+  next_check_ = now + kKernelCheckInterval;
   const bool had_failures = !failure_times_.empty();
   const auto check_count = static_cast<int>(fragmenter_.get_routes().size() / kMaxRoutesPerCheck);
-  const Duration lifetime = kFailureLifetime + 2 * check_count * kRouteCheckInterval;
+  const Duration lifetime = kFailureLifetime + 2 * check_count * kKernelCheckInterval;
   std::erase_if(failure_times_, [&](const auto& entry) { return now >= entry.second + lifetime; });
   find_unrouted_prefixes(now);
   find_unrouted_gateways(now, gateway_routes);
-  if (tunnel_index != bound_index_ || now >= last_failure_time_ + kSocketLifetime) close_socket();
+  if (tunnel_index != bound_index_ || now >= last_failure_time_ + kPacketSocketLifetime) close_socket();
   if (tunnel_index == 0 || (!had_failures && failure_times_.empty())) return;
   if (socket_.is_open()) {
     attach_filter();

@@ -1,5 +1,7 @@
 #include "tunnel/router_advertiser.hpp"
 
+#include "tunnel/devices.hpp"
+
 #include <netinet/icmp6.h>
 
 #include <bit>
@@ -9,7 +11,6 @@ namespace vento {
 namespace {
 
 constexpr Ipv6Address kAllNodes{0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
-constexpr Duration kSendRetryInterval = 1s;
 constexpr std::uint8_t kLowPreference = 0x18;
 /// Routes to locators and gateways can be longer than the hosts' default of 64 hops.
 constexpr std::uint8_t kAdvertisedHopLimit = 255;
@@ -105,7 +106,7 @@ void RouterAdvertiser::poll(Instant now) {
   if (now < next_advertisement_) return;
   // The kernel refuses a tentative source, and an interface that is down.
   if (send_datagram(socket_, {index_, content_.source, kAllNodes, encode_advertisement(content_)}, 0) != 0) {
-    next_advertisement_ = now + kSendRetryInterval;
+    next_advertisement_ = now + kKernelCheckInterval;
     return;
   }
   ++sent_count_;
