@@ -318,8 +318,9 @@ void Host::update_interface(InterfaceIndex index) {
 
 void Host::count_user_packet(InterfaceIndex index) {
   index = network_.get_port(index_, index).daemon_index;
-  if (busy_interfaces_.empty()) traffic_timer_.set_deadline(scheduler_.get_time() + kTrafficReportInterval);
-  if (std::ranges::find(busy_interfaces_, index) == busy_interfaces_.end()) busy_interfaces_.push_back(index);
+  if (user_packet_counts_.empty())
+    traffic_timer_.set_deadline(scheduler_.get_time() + kTrafficReportInterval);
+  ++user_packet_counts_[index];
 }
 
 void Host::handle_datagram(const RoutedDatagram& datagram) {
@@ -374,13 +375,14 @@ void Host::handle_unreachable_error(const Ipv6Address& destination) {
 
 void Host::report_user_traffic() {
   if (is_executing()) {
-    deliver_input([this, indexes = busy_interfaces_] {
-      reported_busy_count_ = indexes.size();
-      for (const InterfaceIndex index : indexes)
-        node_->get_link_layer().report_user_traffic(get_local_time(), index);
+    deliver_input([this, counts = user_packet_counts_] {
+      reported_busy_count_ = counts.size();
+      for (const auto& [index, count] : counts)
+        node_->get_link_layer().report_user_traffic(get_local_time(), index,
+                                                    count * 1s / kTrafficReportInterval);
     });
   }
-  busy_interfaces_.clear();
+  user_packet_counts_.clear();
 }
 
 void Host::report_station_rates() {

@@ -5,6 +5,8 @@
 //   any state --kill, power_off--> kExited
 #pragma once
 
+#include <boost/container/flat_map.hpp>
+
 #include "node/node.hpp"
 #include "sim/activation_queue.hpp"
 #include "sim/core_guard.hpp"
@@ -152,7 +154,8 @@ class Host final : public NetworkListener {
   std::vector<std::vector<GroupId>> recorded_identities_;
   std::vector<ReceivedPacket> unread_packets_;
   std::vector<InterfaceIndex> unread_carrier_changes_;
-  std::vector<InterfaceIndex> busy_interfaces_;
+  /// The user packets that each interface has sent since the latest report.
+  boost::container::flat_map<InterfaceIndex, std::int64_t> user_packet_counts_;
   std::size_t reported_busy_count_ = 0;
   std::size_t daemon_interface_count_;
   Duration next_prober_time_{};

@@ -151,7 +151,7 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   quality_.record_inbound(change);
   liveness_.record_reception(now, fields);
   schedule_acknowledgment(now, fields, change.sent_count > 1);
-  apply_acknowledgment(now, arrived_at, fields);
+  apply_acknowledgment(now, arrived_at, fields, change);
   cost_.record_inbound(change);
   capacity_estimator_.record_train(now, fields.train, quality_.get_min_round_trip(), policy_.share_count > 1);
   liveness_.set_capacity(get_capacity(), policy_.share_count);
@@ -232,7 +232,8 @@ void Channel::schedule_acknowledgment(Instant now, const ChannelFields& fields, 
   }
 }
 
-void Channel::apply_acknowledgment(Instant now, Instant arrived_at, const ChannelFields& fields) {
+void Channel::apply_acknowledgment(Instant now, Instant arrived_at, const ChannelFields& fields,
+                                   const WindowChange& inbound_change) {
   detect_stall(now);
   const WindowChange change = acknowledged_.merge({fields.largest_received, ~fields.missing_mask});
   quality_.record_outbound(change);
@@ -251,7 +252,8 @@ void Channel::apply_acknowledgment(Instant now, Instant arrived_at, const Channe
   for (StreamSender& sender : senders_) {
     sender.apply_acknowledgment(acknowledged_);
   }
-  liveness_.record_progress(now, flight_.empty() ? kNever : flight_.front().sent_at);
+  liveness_.record_progress(now, flight_.empty() ? kNever : flight_.front().sent_at,
+                            change.get_lost_count() + inbound_change.get_lost_count());
 }
 
 void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelFields& fields) {

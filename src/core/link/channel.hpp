@@ -118,7 +118,8 @@ class Channel {
     bool is_large = false;
   };
 
-  void apply_acknowledgment(Instant now, Instant arrived_at, const ChannelFields& fields);
+  void apply_acknowledgment(Instant now, Instant arrived_at, const ChannelFields& fields,
+                            const WindowChange& inbound_change);
   /// Removes the packets that `fields` covers from the flight, and feeds their timing to the estimators.
   void retire_packets(Instant now, Instant arrived_at, const ChannelFields& fields);
   void schedule_acknowledgment(Instant now, const ChannelFields& fields, bool follows_gap);

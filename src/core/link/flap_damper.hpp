@@ -1,9 +1,9 @@
-// Delays the next adjacency with a peer that keeps failing.
+// Delays the next adjacency with a peer that keeps failing, and keeps traffic off its link meanwhile.
 #pragma once
 
 #include <algorithm>
 
-#include "base/types.hpp"
+#include "link/suspicion.hpp"
 
 namespace vento::link_detail {
 
@@ -18,6 +18,14 @@ class FlapDamper {
     return release_time_ > now;
   }
 
+  /// Records a carrier loss, or the end of a short cut.
+  void record_interruption(Instant now) {
+    if (now < interrupted_at_ + kRepetitionWindow) unstable_until_ = now + kRepetitionWindow;
+    interrupted_at_ = now;
+  }
+  /// Returns whether the link was interrupted repeatedly, so that traffic should stay on its detour.
+  [[nodiscard]] bool is_unstable(Instant now) const { return now < unstable_until_; }
+
   /// Ends the suppression, but keeps the penalty.
   void release_peer() { release_time_ = Instant::min(); }
 
@@ -31,6 +39,8 @@ class FlapDamper {
 
   Instant penalty_end_ = Instant::min();
   Instant release_time_ = Instant::min();
+  Instant interrupted_at_ = Instant::min();
+  Instant unstable_until_ = Instant::min();
 };
 
 }  // namespace vento::link_detail

@@ -181,20 +181,26 @@ bool Interface::is_fresh_hello_token(Instant arrived_at, std::uint64_t token, In
   return token == hello_token_ && hello_token_drawn_at_ > earliest && arrived_at < hello_token_expiry_;
 }
 
-bool Interface::record_user_traffic(Instant now) {
+bool Interface::record_user_traffic(Instant now, std::int64_t packet_rate) {
+  // A pause within a flow does not lose the link its rank at once.
+  const std::int64_t previous_rate = now < policy_.probing.busy_until ? policy_.probing.user_packet_rate : 0;
+  policy_.probing.user_packet_rate = std::max(packet_rate / policy_.share_count, previous_rate / 2);
   const bool was_idle = policy_.probing.busy_until <= now + policy_.probing.busy_interval;
   policy_.probing.busy_until = now + kBusyDuration;
   return was_idle;
 }
 
-bool Interface::update_transmit_counter(std::uint64_t packet_count) {
+std::int64_t Interface::update_transmit_counter(Instant now, std::uint64_t packet_count) {
   const bool is_comparable = transmit_counter_.has_value() && packet_count >= *transmit_counter_;
   const std::uint64_t increase = is_comparable ? packet_count - *transmit_counter_ : control_packet_count_;
   const std::uint64_t explained_count = std::min(increase, control_packet_count_);
   transmit_counter_ = packet_count;
   // The remaining control packets are either still queued or were dropped, so their count decays.
   control_packet_count_ = (control_packet_count_ - explained_count) * 3 / 4;
-  return increase - explained_count >= kMinUserPacketCount;
+  const Duration elapsed = std::max(now - std::exchange(transmit_counter_time_, now), Duration(1ms));
+  const std::uint64_t user_packet_count = std::min<std::uint64_t>(increase - explained_count, UINT32_MAX);
+  if (user_packet_count < kMinUserPacketCount) return 0;
+  return std::max<std::int64_t>(Duration(1s) * static_cast<std::int64_t>(user_packet_count) / elapsed, 1);
 }
 
 }  // namespace vento::link_detail

@@ -41,10 +41,11 @@ class Interface {
   [[nodiscard]] Duration adjust_interval(Instant now, Duration interval, Duration elapsed) const;
 
   /// Returns true if the probe deadlines of the interface's channels may have become earlier.
-  bool record_user_traffic(Instant now);
+  bool record_user_traffic(Instant now, std::int64_t packet_rate);
   void record_control_packet() { ++control_packet_count_; }
-  /// Returns true if the kernel's `packet_count` has grown by more than control traffic explains.
-  bool update_transmit_counter(std::uint64_t packet_count);
+  /// Returns the packets per second by which the kernel's `packet_count` has grown beyond what control
+  /// traffic explains, or 0.
+  std::int64_t update_transmit_counter(Instant now, std::uint64_t packet_count);
 
   [[nodiscard]] const InterfaceConfig& get_config() const { return config_; }
   [[nodiscard]] ChannelPolicy& get_policy() { return policy_; }
@@ -77,6 +78,7 @@ class Interface {
   Instant hello_token_expiry_ = Instant::min();
   std::uint64_t hello_token_ = 0;
   std::optional<std::uint64_t> transmit_counter_;
+  Instant transmit_counter_time_{};
   /// Sent packets that `transmit_counter_` does not include yet.
   std::uint64_t control_packet_count_ = 0;
   std::uint32_t generation_;

@@ -2,6 +2,7 @@
 #include "link/link_layer.hpp"
 
 #include "link/peer.hpp"
+#include "link/probe_budget.hpp"
 
 namespace vento {
 
@@ -21,6 +22,7 @@ struct LinkLayer::State {
   Instant now;
   /// The time of the poll that left due packets unsent, if any of those are still due.
   Instant backlog_time = kNever;
+  Instant budget_allocated_at = Instant::min();
   link_detail::DeadlineQueue<Interface> hello_timers;
   std::map<InterfaceIndex, Interface> interfaces;
   /// Every peer has a session or an attempt.
@@ -140,6 +142,24 @@ struct LinkLayer::State {
     context.load_meter.record_link_start(now);
   }
 
+  void update_probe_budget() {
+    if (now < budget_allocated_at + 1s) return;
+    budget_allocated_at = now;
+    std::vector<link_detail::Liveness*> links;
+    for (auto& [index, interface] : interfaces) interface.get_policy().probing.transit_link_count = 0;
+    for (auto& [key, peer] : peers) {
+      if (!peer.has_session() || peer.get_channel().get_liveness().may_be_leaf_link()) continue;
+      links.push_back(&peer.get_channel().get_liveness());
+      ++interfaces.at(key.first).get_policy().probing.transit_link_count;
+    }
+    if (links.size() == 1 && context.neighbors.size() > 1 && !context.is_gateway) {
+      // All other neighbors are leaves, so no path avoids this link.
+      links.front()->set_budget_interval(link_detail::kBusyProbeInterval);
+    } else {
+      link_detail::allocate_probe_budget(now, links);
+    }
+  }
+
   void send_hello(Interface& interface, std::vector<Packet>& packets) {
     PacketFields hello{.type = PacketType::kHello,
                        .handshake = context.local.make_handshake(now, interface),
@@ -255,6 +275,7 @@ void LinkLayer::poll(Instant now, std::vector<Packet>& packets) {
   link_detail::PeerContext& context = state_->context;
   if (const Instant deadline = get_next_deadline(); deadline < now)
     context.load_meter.record_delay(now, now - deadline);
+  state_->update_probe_budget();
   // Bounds the time and memory of a hub's burst. The rest stays due.
   constexpr std::size_t kMaxPacketsPerPoll = 64;
   const std::size_t packet_limit = packets.size() + kMaxPacketsPerPoll;
@@ -291,19 +312,19 @@ std::vector<NeighborEntryChange> LinkLayer::take_neighbor_entry_changes() {
   return changes;
 }
 
-void LinkLayer::report_user_traffic(Instant now, InterfaceIndex index) {
+void LinkLayer::report_user_traffic(Instant now, InterfaceIndex index, std::int64_t packet_rate) {
   state_->now = now;
   Interface* interface = state_->find_interface(index);
-  if (interface != nullptr && interface->record_user_traffic(now)) {
+  if (interface != nullptr && interface->record_user_traffic(now, packet_rate)) {
     state_->visit_peers(index, [now](Peer& peer) { peer.update_deadline(now); });
   }
 }
 
 void LinkLayer::report_transmit_counter(Instant now, InterfaceIndex index, std::uint64_t packet_count) {
   Interface* interface = state_->find_interface(index);
-  if (interface != nullptr && interface->update_transmit_counter(packet_count)) {
-    report_user_traffic(now, index);
-  }
+  const std::int64_t packet_rate =
+      interface != nullptr ? interface->update_transmit_counter(now, packet_count) : 0;
+  if (packet_rate > 0) report_user_traffic(now, index, packet_rate);
 }
 
 void LinkLayer::report_control_packet(InterfaceIndex index) {

@@ -59,8 +59,9 @@ class LinkLayer {
   /// applies the result before it sends the packets. A host without a neighbor cache need not call it.
   std::vector<NeighborEntryChange> take_neighbor_entry_changes();
 
-  /// Reports that the interface sent user traffic. Its neighbors are probed quickly for the next 5 s.
-  void report_user_traffic(Instant now, InterfaceIndex index);
+  /// Reports that the interface has sent `packet_rate` user packets a second. Its neighbors are probed
+  /// quickly for the next 5 s.
+  void report_user_traffic(Instant now, InterfaceIndex index, std::int64_t packet_rate = 100);
   /// Like report_user_traffic, for a host that only has the kernel's total of transmitted packets.
   /// The link layer subtracts its own packets. Call it every 1 to 2 s.
   void report_transmit_counter(Instant now, InterfaceIndex index, std::uint64_t packet_count);

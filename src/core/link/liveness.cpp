@@ -26,8 +26,9 @@ constexpr Duration kMaxFirstRetryDelay = 800ms;
 constexpr Duration kMaxRetryInterval = 200ms;
 constexpr int kAdvanceDivisor = 32;
 constexpr int kLeafAdvanceCount = 3;
-/// An exchange on a marginal link takes 10 packets or more, so it is as rare as kMinFinalRetryTime allows.
-constexpr int kStandbyIntervalPercent = 260;
+/// An exchange on a marginal link takes 10 packets or more, and a hub can have hundreds of idle leaves. Their
+/// probes are as rare as kMinFinalRetryTime allows.
+constexpr int kUnusedIntervalPercent = 260;
 constexpr std::uint32_t kSpacedRetryCount = 3;
 constexpr Duration kMinSpacedRetryInterval = 500ms;
 /// Busy probes take 4.5% of 64 kbit/s, so their interval grows to this multiple of the congestion delay.
@@ -35,8 +36,10 @@ constexpr int kCongestedProbeFactor = 10;
 constexpr Duration kMaxCongestedProbeInterval = 5s;
 /// A probe has about 100 bytes, so one for this many bytes of capacity takes less than 1%.
 constexpr std::int64_t kBytesPerRapidProbe = 12'500;
-/// An exchange takes a hub up to 120,000 instructions, so this many a second take a tenth of 400 MIPS.
-constexpr std::int64_t kMaxRapidExchangeRate = 333;
+/// A probe that follows a user packet more closely than half of their spacing saves few of them.
+constexpr std::int64_t kProbesPerUserPacket = 2;
+/// An exchange takes a radio 0.3 ms. So many a second, for all pairs of a segment, take 5% of its airtime.
+constexpr std::int64_t kMaxSegmentExchangeRate = 166;
 /// Long enough for each probe of a burst to get its own acknowledgment.
 constexpr Duration kBurstProbeInterval = 2ms;
 /// A link with more loss than this count allows for is not late before it is suspect.
@@ -77,6 +80,11 @@ constexpr Duration kRestartTimeout = 4500ms;
 /// Limits that to this multiple of `max_stall_time_`, which is a quarter of a short lease.
 constexpr int kRestartTimeFactor = 4;
 
+Duration get_traffic_interval(const ProbePolicy& policy) {
+  return std::clamp(Duration(1s) / std::max<std::int64_t>(kProbesPerUserPacket * policy.user_packet_rate, 1),
+                    kRapidProbeInterval, kFastProbeInterval);
+}
+
 }  // namespace
 
 void Liveness::record_reception(Instant now, const ChannelFields& fields) {
@@ -88,7 +96,7 @@ void Liveness::record_reception(Instant now, const ChannelFields& fields) {
   }
   if (fields.segments.empty())
     remote_budget_interval_ = fields.min_probe_interval > 0s
-                                  ? std::min(fields.min_probe_interval, kFastProbeInterval)
+                                  ? std::min(fields.min_probe_interval, kBusyProbeInterval)
                                   : kFastProbeInterval;
   if (fields.busy_interval == 0s) return;
   remote_interval_ = fields.busy_interval;
@@ -134,11 +142,6 @@ void Liveness::set_capacity(std::int64_t capacity, std::int64_t share_count) {
   capacity_interval_ = std::min(Duration(1s) * kBytesPerRapidProbe / capacity, kBusyProbeInterval);
 }
 
-void Liveness::set_busy_link_count(std::size_t count) {
-  budget_interval_ = std::clamp(Duration(1s) / kMaxRapidExchangeRate * static_cast<std::int64_t>(count),
-                                kRapidProbeInterval, kFastProbeInterval);
-}
-
 bool Liveness::start_verification(Instant now, bool is_suspected_elsewhere) {
   is_suspected_elsewhere_ = is_suspected_elsewhere || (is_suspected_elsewhere_ && now < verification_end_);
   if (now < verification_end_) return false;
@@ -149,16 +152,16 @@ bool Liveness::start_verification(Instant now, bool is_suspected_elsewhere) {
 void Liveness::record_transmission(Instant now, bool is_probe) {
   if (!is_waiting()) {
     waiting_since_ = probed_at_ = now;
-    const Duration timeout =
-        is_probe && uses_bursts(now) ? quality_.get_probe_timeout() : get_retry_timeout();
+    const Duration timeout = is_probe && uses_bursts(now) ? get_burst_timeout() : get_retry_timeout();
     retry_at_ = now + std::max(std::min(timeout, get_max_first_retry_delay()), retry_pace_);
   }
 }
 
-void Liveness::record_progress(Instant now, Instant oldest_sent_at) {
+void Liveness::record_progress(Instant now, Instant oldest_sent_at, std::uint64_t lost_count) {
   starts_next_exchange_ = !is_waiting();
   progress_at_ = probed_at_ = now;
   suspicion_.record_answer(now);
+  suspicion_.classify_silence(now, lost_count);
   retry_count_ = final_retry_count_ = kernel_answer_count_ = burst_probe_count_ = 0;
   has_exited_ = has_rebooted_ = has_sent_burst_ = false;
   waiting_since_ = kNever;
@@ -172,13 +175,19 @@ void Liveness::record_progress(Instant now, Instant oldest_sent_at) {
 }
 
 bool Liveness::uses_bursts(Instant now) const {
-  return is_urgent(now) && !may_be_leaf_link() && !is_on_standby_ && policy_.shared_retry_interval == 0s &&
-         capacity_interval_ <= kFastProbeInterval && quality_.get_queue_margin() == 0s;
+  return is_urgent(now) && !may_be_leaf_link() && !is_on_standby_ &&
+         get_link_interval() <= kBusyProbeInterval && capacity_interval_ <= kFastProbeInterval &&
+         quality_.get_queue_margin() == 0s;
 }
 
 void Liveness::schedule_burst_probe(Instant now) {
   has_sent_burst_ = burst_probe_count_ == 0;
-  retry_at_ = now + (has_sent_burst_ ? quality_.get_probe_timeout() : kBurstProbeInterval);
+  retry_at_ = now + (has_sent_burst_ ? get_burst_timeout() : kBurstProbeInterval);
+}
+
+// On a shared interface, the packets for other neighbors can be in front of a probe.
+Duration Liveness::get_burst_timeout() const {
+  return std::max(quality_.get_probe_timeout(), std::min(policy_.min_retry_interval, kUrgentRetryInterval));
 }
 
 bool Liveness::record_probe(Instant now) {
@@ -274,16 +283,18 @@ Instant Liveness::get_deadline() const {
   Instant start = progress_at_;
   if (is_on_standby_) {
     // A slow link has no time for enough final retries.
-    if (quality_.get_queue_margin() == 0s) interval = interval * kStandbyIntervalPercent / 100;
+    if (quality_.get_queue_margin() == 0s) interval = interval * kUnusedIntervalPercent / 100;
     start = std::max(start, heard_at_);
-  } else if (progress_at_ + policy_.busy_interval < get_busy_end() || is_suspect()) {
-    interval = get_busy_interval();
+  } else if (progress_at_ + std::min(policy_.busy_interval, get_link_interval()) < get_busy_end() ||
+             is_suspect()) {
+    interval = get_busy_interval(progress_at_);
   } else if (stub_role_ != StubRole::kNone && quality_.get_queue_margin() == 0s) {
     // Only the sender of a probe measures the round trip, so the ends take turns while that is long.
+    if (progress_at_ >= policy_.busy_until) interval = interval * kUnusedIntervalPercent / 100;
     return start + interval -
            (stub_role_ == StubRole::kLeaf ? kLeafAdvanceCount : 0) * interval / kAdvanceDivisor;
   } else if (progress_at_ + remote_interval_ < remote_busy_until_) {
-    interval = std::max(get_busy_interval(), remote_interval_);
+    interval = std::max(get_busy_interval(progress_at_), remote_interval_);
   } else if (has_beacons(progress_at_)) {
     return get_alive_time() + beacon_timeout_;
   }
@@ -291,25 +302,44 @@ Instant Liveness::get_deadline() const {
   return start + interval - advance_count * interval / kAdvanceDivisor;
 }
 
-Duration Liveness::get_busy_interval() const {
-  const bool is_rapid = !may_be_leaf_link() && !is_suspect();
-  const Duration min_interval =
-      is_rapid ? std::max(budget_interval_, remote_budget_interval_) : kFastProbeInterval;
-  return std::clamp(kCongestedProbeFactor * quality_.get_congestion_delay(),
-                    std::max({policy_.busy_interval, min_interval,
-                              is_leaf_link() ? kBusyProbeInterval : capacity_interval_}),
+std::int64_t Liveness::get_user_packet_rate(Instant now) const {
+  return std::max<std::int64_t>(now < policy_.busy_until ? policy_.user_packet_rate : 0,
+                                now < remote_busy_until_ ? 1s / remote_interval_ / kProbesPerUserPacket : 0);
+}
+
+Duration Liveness::get_link_interval() const {
+  Duration interval =
+      std::max(policy_.busy_interval, is_leaf_link() ? kBusyProbeInterval : capacity_interval_);
+  if (!may_be_leaf_link() && capacity_interval_ <= kFastProbeInterval) {
+    // The leaves of a segment take no share, and its other nodes may all be neighbors of each other.
+    const std::int64_t count = std::max<std::int64_t>(policy_.transit_link_count, 1);
+    interval = std::min(interval, std::max(Duration(1s) * (count * (count + 1) / 2) / kMaxSegmentExchangeRate,
+                                           capacity_interval_ * count));
+  }
+  return std::clamp(kCongestedProbeFactor * quality_.get_congestion_delay(), interval,
                     kMaxCongestedProbeInterval);
 }
 
+Duration Liveness::get_busy_interval(Instant now) const {
+  if (may_be_leaf_link() || is_suspect()) return std::max(get_link_interval(), kFastProbeInterval);
+  const Duration requested_interval =
+      std::min(now < policy_.busy_until ? get_traffic_interval(policy_) : kFastProbeInterval,
+               now < remote_busy_until_ ? remote_interval_ : kFastProbeInterval);
+  return std::max({get_link_interval(), requested_interval, budget_interval_, remote_budget_interval_});
+}
+
 Duration Liveness::get_advertised_interval(Instant now) const {
-  const Duration interval = get_busy_interval();
-  return now < policy_.busy_until && interval <= kBusyProbeInterval && !is_leaf_link() ? interval : 0s;
+  if (now >= policy_.busy_until || is_leaf_link()) return {};
+  const Duration interval =
+      std::max(get_link_interval(), may_be_leaf_link() ? kFastProbeInterval : get_traffic_interval(policy_));
+  return interval <= kBusyProbeInterval ? interval : 0s;
 }
 
 Duration Liveness::get_min_probe_interval(Instant now) const {
-  const bool is_rapid = is_transit_link_busy(now) && std::max({policy_.busy_interval, budget_interval_,
-                                                               capacity_interval_}) < kFastProbeInterval;
-  return is_rapid ? budget_interval_ : 0s;
+  if (!is_transit_link_busy(now)) return {};
+  const Duration link_interval = get_link_interval();
+  if (link_interval >= std::max(budget_interval_, kFastProbeInterval)) return {};
+  return std::max(link_interval, budget_interval_);
 }
 
 Duration Liveness::get_total_silence(Instant now) const {

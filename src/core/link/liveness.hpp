@@ -38,6 +38,10 @@ struct ProbePolicy {
   /// A lower bound on the retransmission timeout, since other neighbors' bursts queue in front of this one.
   Duration min_retry_interval{};
   Instant busy_until = Instant::min();
+  /// The user packets per second and neighbor that the interface sends until `busy_until`.
+  std::int64_t user_packet_rate = 0;
+  /// The number of adjacencies that lead to no leaf.
+  std::int64_t transit_link_count = 0;
 };
 
 class Liveness {
@@ -63,8 +67,8 @@ class Liveness {
   void set_loaded(bool is_loaded) { is_loaded_ = is_loaded; }
   /// See LinkLayer::set_leaf_link.
   void set_leaf_link(bool is_leaf_link) { is_leaf_link_ = is_leaf_link; }
-  /// Sets the number of this node's links for which is_transit_link_busy holds. They share one budget.
-  void set_busy_link_count(std::size_t count);
+  /// Sets the shortest probe interval that this node affords the link, at most kBusyProbeInterval.
+  void set_budget_interval(Duration interval) { budget_interval_ = interval; }
   /// Sets the least interval between retries while an end is late, or 0.
   void set_retry_pace(Duration retry_pace) { retry_pace_ = retry_pace; }
   void set_stub_role(StubRole role) { stub_role_ = role; }
@@ -74,7 +78,10 @@ class Liveness {
   void postpone_suspicion(Instant end_time) { suspicion_.postpone_suspicion(end_time); }
   void set_standby(bool is_on_standby) { is_on_standby_ = is_on_standby; }
   /// Records a new acknowledgment. `oldest_sent_at` is that of the oldest packet still in flight, or kNever.
-  void record_progress(Instant now, Instant oldest_sent_at);
+  /// `lost_count` packets of either direction are newly known to be lost.
+  void record_progress(Instant now, Instant oldest_sent_at, std::uint64_t lost_count = 0);
+  /// See Suspicion::take_interruption.
+  bool take_interruption() { return suspicion_.take_interruption(); }
   /// Records that get_deadline has passed and that the caller sends a probe. Returns whether that follows a
   /// timeout.
   bool record_probe(Instant now);
@@ -120,6 +127,10 @@ class Liveness {
   [[nodiscard]] bool is_transit_link_busy(Instant now) const {
     return !may_be_leaf_link() && now < std::max(policy_.busy_until, remote_busy_until_);
   }
+  /// Returns the user packets per second in the busier direction, as far as this end knows them.
+  [[nodiscard]] std::int64_t get_user_packet_rate(Instant now) const;
+  /// Returns the probe interval while the link is busy.
+  [[nodiscard]] Duration get_busy_interval(Instant now) const;
   /// Returns the value of ChannelFields::min_probe_interval.
   [[nodiscard]] Duration get_min_probe_interval(Instant now) const;
   /// Returns whether the neighbor's beacons arrive, apart from random loss.
@@ -146,7 +157,9 @@ class Liveness {
   /// Returns whether a missed probe is followed by a burst, after which the link is late.
   [[nodiscard]] bool uses_bursts(Instant now) const;
   void schedule_burst_probe(Instant now);
-  [[nodiscard]] Duration get_busy_interval() const;
+  [[nodiscard]] Duration get_burst_timeout() const;
+  /// Returns the shortest probe interval that the link and the other neighbors of its interface allow.
+  [[nodiscard]] Duration get_link_interval() const;
   [[nodiscard]] Duration get_max_first_retry_delay() const;
   /// Returns how much longer an answer can take because of the round trip, a queue and the loss.
   [[nodiscard]] Duration get_timeout_margin() const;

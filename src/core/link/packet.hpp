@@ -121,8 +121,8 @@ struct ChannelFields {
   std::optional<std::uint8_t> latest_hello_index;
   std::uint8_t multicast_loss_percent = 0;
   SegmentList segments;
-  /// The sender has user traffic for the link, and probes it at this interval. Otherwise 0. Only in a packet
-  /// without segments.
+  /// The sender has user traffic for the link, and asks for probes at this interval. Otherwise 0. Only in a
+  /// packet without segments.
   Duration busy_interval{};
   /// The shortest probe interval that the sender accepts, while either end has user traffic. 0 stands for
   /// kFastProbeInterval. Only in a packet without segments.

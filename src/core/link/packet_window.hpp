@@ -13,6 +13,10 @@ struct WindowChange {
   std::uint64_t sent_count = 0;
   /// Packets newly known to have arrived. Reordering makes it exceed `sent_count`.
   int arrived_count = 0;
+
+  [[nodiscard]] std::uint64_t get_lost_count() const {
+    return sent_count - std::min<std::uint64_t>(sent_count, arrived_count);
+  }
 };
 
 struct PacketWindow {

@@ -15,6 +15,8 @@ constexpr Duration kMaxHandshakeRoundTrip = 5s;
 /// Long enough for a restarted neighbor to find a defect again.
 constexpr Duration kDefectReportLifetime = 30s;
 constexpr std::uint32_t kReportedHelloCount = 3;
+/// The cost of 16 hops at 8 Mbit/s, which is less than that of a slow link.
+constexpr std::uint32_t kUnstableLinkPenalty = 256;
 
 Duration get_challenge_interval(Duration elapsed) {
   return std::min<Duration>({40ms + elapsed / 4, 400ms + elapsed / 128, 5s});
@@ -59,6 +61,7 @@ void Peer::attach_interface(Instant now, Interface& interface) {
 
 void Peer::detach_interface(Instant now, bool is_failure) {
   if (session_) {
+    if (is_failure) record_interruption(now);
     close_session(now, is_failure);
     start_attempt(now, kRedialLifetime);
   }
@@ -287,7 +290,7 @@ void Peer::open_session(Instant now, Instant arrived_at, const HandshakeFields& 
   session_->channel.resume_pacer(now, pacer_full_time_);
   session_->interface_generation = handshake.interface_generation;
   session_->info.is_unproven = session_->channel.get_link_cost().is_unproven();
-  update_cost();
+  update_cost(now);
   proven_mac_address_ = handshake.mac_address;
   set_neighbor_entry(proven_mac_address_);
   context_.rejections.remove_peer(key_.first, key_.second);
@@ -336,7 +339,6 @@ void Peer::close_session(Instant now, bool is_failure) {
   closed_incarnation_ = session_->info.incarnation;
   closed_session_id_ = session_->tokens.get_outbound_session_id();
   context_.total_queue_size -= session_->queue_size;
-  context_.busy_link_count -= session_->is_busy_transit_link ? 1 : 0;
   session_.reset();
   attempt_.reset();
   session_closed_at_ = now;
@@ -467,11 +469,17 @@ HandshakeFields Peer::make_handshake(Instant now, const Tokens& tokens) const {
   return handshake;
 }
 
-bool Peer::update_cost() {
+void Peer::record_interruption(Instant now) {
+  if (session_->channel.get_liveness().is_transit_link_busy(now) || damper_.is_unstable(now))
+    damper_.record_interruption(now);
+}
+
+bool Peer::update_cost(Instant now) {
   session_->channel.update_cost_rate();
   const std::uint32_t configured_cost = interface_->get_config().cost;
-  const std::uint64_t fine_cost = configured_cost != 0 ? to_fine_cost(configured_cost, 0)
-                                                       : session_->channel.get_link_cost().get_fine_cost();
+  const std::uint64_t fine_cost = (configured_cost != 0 ? to_fine_cost(configured_cost, 0)
+                                                        : session_->channel.get_link_cost().get_fine_cost()) +
+                                  to_fine_cost(damper_.is_unstable(now) ? kUnstableLinkPenalty : 0, 0);
   NeighborInfo& info = session_->info;
   if (fine_cost == info.get_fine_cost()) return false;
   std::tie(info.cost, info.cost_discount) = split_fine_cost(fine_cost);
@@ -509,6 +517,7 @@ void Peer::record_neighbor_change() {
 void Peer::refresh_state(Instant now) {
   if (session_) {
     session_->info.round_trip_time = session_->channel.get_quality().get_min_round_trip();
+    if (session_->channel.get_liveness().take_interruption()) record_interruption(now);
     const bool is_marginal = session_->channel.get_link_cost().is_marginal();
     const bool is_suspect =
         session_->channel.get_liveness().is_suspect() || reports_defect(now) || session_->has_defect_report;
@@ -522,7 +531,7 @@ void Peer::refresh_state(Instant now) {
     const bool is_late = session_->channel.get_liveness().is_late() && !is_suspect;
     const bool has_lateness_changed = std::exchange(session_->info.is_late, is_late) != is_late;
     context_.local.counters.late_link_count += has_lateness_changed && is_late ? 1 : 0;
-    const bool has_cost_changed = update_cost() || has_lateness_changed;
+    const bool has_cost_changed = update_cost(now) || has_lateness_changed;
     if (std::exchange(session_->info.is_marginal, is_marginal) != is_marginal || is_newly_proven ||
         has_cost_changed || has_suspicion_changed)
       context_.listener.handle_cost_change(session_->id);
@@ -539,11 +548,7 @@ void Peer::set_defect(Instant now, LinkDefect defect, bool is_present) {
 void Peer::update_deadline(Instant now) {
   if (session_) {
     update_stub_role();
-    Liveness& liveness = session_->channel.get_liveness();
-    context_.busy_link_count -=
-        std::exchange(session_->is_busy_transit_link, liveness.is_transit_link_busy(now)) ? 1 : 0;
-    if (session_->is_busy_transit_link) liveness.set_busy_link_count(++context_.busy_link_count);
-    const bool is_retrying = liveness.get_retry_count() > 0;
+    const bool is_retrying = session_->channel.get_liveness().get_retry_count() > 0;
     if (std::exchange(session_->is_retrying, is_retrying) != is_retrying) {
       context_.retrying_peers.erase(key_);
       if (is_retrying) context_.retrying_peers.emplace(key_, this);

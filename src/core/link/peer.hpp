@@ -53,8 +53,6 @@ struct PeerContext {
   std::map<PeerKey, Peer*> retrying_peers;
   /// The sessions by interface and MAC address. A rebooted neighbor has two for a moment.
   std::multimap<std::pair<InterfaceIndex, MacAddress>, Peer*> neighbors_by_mac_address;
-  /// The number of sessions with Session::is_busy_transit_link.
-  std::size_t busy_link_count = 0;
   /// The sum of Session::queue_size.
   std::size_t total_queue_size = 0;
 };
@@ -156,8 +154,6 @@ class Peer {
     StubRole remote_stub_role = StubRole::kNone;
     /// It is in PeerContext::retrying_peers.
     bool is_retrying = false;
-    /// Liveness::is_transit_link_busy at the latest update_deadline.
-    bool is_busy_transit_link = false;
     bool is_closing = false;
   };
 
@@ -186,7 +182,8 @@ class Peer {
   void send_channel_packets(Instant now, std::vector<Packet>& packets);
   [[nodiscard]] HandshakeFields make_handshake(Instant now, const Tokens& tokens) const;
   /// Returns whether the cost in Session::info has changed.
-  bool update_cost();
+  bool update_cost(Instant now);
+  void record_interruption(Instant now);
   /// Returns the value of ChannelFields::stub_role.
   [[nodiscard]] StubRole get_advertised_stub_role() const;
   void update_stub_role();

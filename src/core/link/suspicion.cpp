@@ -18,8 +18,10 @@ constexpr Duration kMaxPeakRoundTrip = 600ms;
 /// One burst of messages multiplies the round trip of a slow link.
 constexpr int kSlowRoundTripCount = 4;
 constexpr Duration kPeakHalfLife = 15s;
-/// A suspicion within this time after the previous one lasts at least kMinSuspicionTime.
-constexpr Duration kRepetitionWindow = 5s;
+/// A longer silence outlasts every threshold, so it was an outage, and the next must be found as quickly.
+constexpr Duration kMaxStallSilence = kMaxPeakRoundTrip * 3 / 2;
+/// A single packet may be lost at random during a stall.
+constexpr std::uint64_t kMinCutLossCount = 2;
 
 Duration get_min_silence(ProbeReason reason) {
   if (reason == ProbeReason::kHint) return {};
@@ -49,17 +51,27 @@ float Suspicion::get_assumed_loss() const {
 }
 
 void Suspicion::record_answer(Instant now) {
-  // The route changes of false suspicions must not add to the overload that causes them.
-  // A silence that no threshold would have outlasted was an outage, and the next must be found as quickly.
-  if ((std::exchange(is_late_, false) || is_suspect()) && timeout_count_ > 0 &&
-      now - silent_since_ <= kMaxPeakRoundTrip * 3 / 2)
-    record_round_trip(now, now - silent_since_);
+  if ((std::exchange(is_late_, false) || is_suspect()) && timeout_count_ > 0) {
+    ended_silence_ = now - silent_since_;
+    // The route changes of false suspicions must not add to the overload that causes them.
+    if (is_suspect() && ended_silence_ <= kMaxStallSilence) record_round_trip(now, ended_silence_);
+  }
   timeout_count_ = 0;
   if (!is_suspect()) return;
   const bool is_repeated = suspected_at_ < trusted_at_ + kRepetitionWindow;
   if (is_repeated && now < suspected_at_ + kMinSuspicionTime) return;
   suspected_at_ = kNever;
   trusted_at_ = now;
+}
+
+void Suspicion::classify_silence(Instant now, std::uint64_t lost_count) {
+  const Duration silence = std::exchange(ended_silence_, {});
+  if (silence == 0s) return;
+  if (lost_count >= kMinCutLossCount) {
+    has_interruption_ = true;
+  } else if (silence <= kMaxStallSilence) {
+    record_round_trip(now, silence);
+  }
 }
 
 void Suspicion::record_timeout(Instant now, Instant sent_at, ProbeReason reason, bool is_daemon_absent) {

@@ -6,12 +6,16 @@
 // kernel, makes it trusted again.
 #pragma once
 
+#include <utility>
+
 #include "link/link_quality.hpp"
 
 namespace vento::link_detail {
 
 /// The least duration of a repeated suspicion, which limits how often a fading link can change routes.
 inline constexpr Duration kMinSuspicionTime = 1s;
+/// A suspicion or an interruption within this time after the previous one is a repetition.
+inline constexpr Duration kRepetitionWindow = 5s;
 
 /// Returns how many consecutive exchanges fail about once in an hour of rapid probes.
 std::uint32_t get_suspicion_probe_count(float round_trip_loss);
@@ -31,6 +35,11 @@ class Suspicion {
   /// Until `end_time`, every silence needs the length that is suspect on an idle link.
   void postpone_suspicion(Instant end_time) { postponement_end_ = end_time; }
   void record_answer(Instant now);
+  /// Call after the record_answer of an acknowledgment, which shows that `lost_count` packets were lost. A
+  /// stall delays packets, and a cut loses them.
+  void classify_silence(Instant now, std::uint64_t lost_count);
+  /// Returns whether a cut has made the link late or suspect, and has ended, since the last call.
+  bool take_interruption() { return std::exchange(has_interruption_, false); }
   /// Records that the packet sent at `sent_at` has timed out. If `is_daemon_absent`, loss does not explain
   /// that.
   void record_timeout(Instant now, Instant sent_at, ProbeReason reason, bool is_daemon_absent = false);
@@ -55,7 +64,10 @@ class Suspicion {
   std::uint32_t timeout_count_ = 0;
   Instant peak_measured_at_{};
   Duration peak_round_trip_{};
+  /// The length of a late or suspect silence that has ended and is not classified yet, or 0.
+  Duration ended_silence_{};
   bool is_late_ = false;
+  bool has_interruption_ = false;
 };
 
 }  // namespace vento::link_detail

@@ -225,6 +225,7 @@ class LatenessTest : public testing::TestWithParam<int> {
   }
 
   static bool is_late(const Host& host) { return host.link->get_neighbor(host.neighbor).is_late; }
+  static std::uint32_t get_cost(const Host& host) { return host.link->get_neighbor(host.neighbor).cost; }
   [[nodiscard]] std::uint64_t get_late_count() const {
     return network.left.link->get_counters().late_link_count +
            network.right.link->get_counters().late_link_count;
@@ -252,16 +253,45 @@ TEST_P(LatenessTest, ACutIsLateAtBothEndsLongBeforeItIsSuspect) {
   EXPECT_FALSE(is_late(network.left));
 }
 
-TEST_P(LatenessTest, RepeatedInterruptionsAreLateOnlyAtFirst) {
+TEST_P(LatenessTest, RepeatedStallsAreLateOnlyAtFirst) {
+  const std::uint32_t initial_cost = get_cost(network.left);
   for (int count = 0; count < 10; ++count) {
-    network.set_loss(100);
-    network.run_for(100ms);
-    network.set_loss(0);
-    network.run_busy_for(500ms);
+    for (Host& host : network.hosts) host.queue_empty_at = network.now + 100ms;
+    network.run_busy_for(600ms);
     EXPECT_FALSE(is_late(network.left) || is_late(network.right));
   }
   EXPECT_GE(get_late_count(), 2U);
   EXPECT_LE(get_late_count(), 4U);
+  EXPECT_LT(get_cost(network.left), initial_cost + 256);
+}
+
+TEST_P(LatenessTest, RepeatedCutsAreEachLateAndRaiseTheCostUntilTheyEnd) {
+  for (int count = 0; count < 5; ++count) {
+    network.set_loss(100);
+    network.run_for(150ms);
+    EXPECT_TRUE(is_late(network.left) && is_late(network.right)) << count;
+    network.set_loss(0);
+    network.run_busy_for(850ms);
+    for (const Host& host : network.hosts) EXPECT_EQ(get_cost(host) > 256, count > 0) << count;
+  }
+  network.run_busy_for(5s);
+  for (const Host& host : network.hosts) EXPECT_LT(get_cost(host), 256U);
+}
+
+TEST_P(LatenessTest, AFlappingCarrierRaisesTheCostUntilItIsStable) {
+  for (int count = 0; count < 3; ++count) {
+    for (const Host& host : network.hosts) host.link->remove_interface(network.now, kInterface);
+    network.run_for(350ms);
+    for (const Host& host : network.hosts) host.link->set_interface(network.now, host.interface);
+    ASSERT_TRUE(network.wait_for_adjacency());
+    for (const Host& host : network.hosts) {
+      EXPECT_EQ(get_cost(host) > 256, count > 0) << count;
+      host.link->set_leaf_link(host.neighbor, false);
+    }
+    network.run_busy_for(350ms);
+  }
+  network.run_busy_for(5s);
+  for (const Host& host : network.hosts) EXPECT_LT(get_cost(host), 256U);
 }
 
 TEST_P(LatenessTest, AnOutageDoesNotDelayTheDetectionOfTheNext) {
@@ -299,23 +329,6 @@ TEST_P(LatenessTest, RapidProbesTakeFewerBytesThanBfdAndSpareLeafLinks) {
   EXPECT_LT(measure_byte_rate(), 4600U);
   for (const Host& host : network.hosts) host.link->set_leaf_link(host.neighbor, true);
   EXPECT_LT(measure_byte_rate(), 1200U);
-}
-
-TEST(ProbeBudget, TheBusyLinksOfARouterShareIt) {
-  const Instant now{1h};
-  const link_detail::ProbePolicy policy{.busy_until = kNever};
-  const link_detail::LinkQuality quality(now, 1ms);
-  link_detail::Liveness hub(now, true, policy, quality);
-  link_detail::Liveness neighbor(now, false, policy, quality);
-  for (link_detail::Liveness* end : {&hub, &neighbor}) {
-    end->set_leaf_link(false);
-    end->set_capacity(1'000'000, 1);
-  }
-  for (const auto& [link_count, expected_interval] : {std::pair{1U, 36ms}, {20U, 60ms}, {200U, 100ms}}) {
-    hub.set_busy_link_count(link_count);
-    neighbor.record_reception(now, {.min_probe_interval = hub.get_min_probe_interval(now)});
-    EXPECT_EQ(neighbor.get_advertised_interval(now) / 1ms * 1ms, expected_interval);
-  }
 }
 
 }  // namespace
