@@ -39,6 +39,9 @@ constexpr Duration kBacklogPerMessage = 2 * kBatchInterval;
 constexpr Duration kUnbatchedBacklog = 3 * kBatchInterval;
 /// The hellos and challenges of one handshake. The budget has room for only one in 5 s.
 constexpr std::size_t kHandshakeSize = 400;
+/// This many channels of a segment each send one small frame in the time that its queue takes. With their
+/// acknowledgments, that keeps the queue at about 50 frames.
+constexpr std::int64_t kChannelsPerQueueDelay = 24;
 constexpr Duration kRecoveryProbeInterval = 500ms;
 /// A radio may deliver only this fraction of the rate that a train has measured.
 constexpr int kLoadedRateDivisor = 2;
@@ -148,7 +151,7 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   train_meter_.record_packet(arrived_at, fields.packet_size, fields.continues_train && change.sent_count > 0,
                              change.sent_count > 1);
   update_load(now);
-  quality_.record_inbound(change);
+  quality_.record_inbound(change, liveness_.get_silence(now) >= kMinBusySilence);
   liveness_.record_reception(now, fields);
   schedule_acknowledgment(now, fields, change.sent_count > 1);
   apply_acknowledgment(now, arrived_at, fields, change);
@@ -236,7 +239,7 @@ void Channel::apply_acknowledgment(Instant now, Instant arrived_at, const Channe
                                    const WindowChange& inbound_change) {
   detect_stall(now);
   const WindowChange change = acknowledged_.merge({fields.largest_received, ~fields.missing_mask});
-  quality_.record_outbound(change);
+  quality_.record_outbound(change, liveness_.get_silence(now) >= kMinBusySilence);
   const PacketNumber unheard_count = next_number_ - 1 - acknowledged_.largest;
   if (change.sent_count == 0 && unheard_count > 0) {
     cost_.record_outbound(change);
@@ -267,6 +270,8 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
       cost_.record_round_trip(round_trip, get_capacity(), is_loaded_);
       if (packet->sent_at >= stall_end_ && !liveness_.is_paced()) {
         quality_.record_congestion_sample(round_trip);
+        policy_.probing.queue_delay =
+            (policy_.probing.queue_delay + round_trip - quality_.get_min_round_trip()) / 2;
         liveness_.record_round_trip(now, round_trip);
         capacity_estimator_.record_excess_delay(now, round_trip - quality_.get_min_round_trip());
       }
@@ -529,6 +534,7 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
     size_limiter_.record_transmission(now, fields.number);
     const bool is_partial = size < kMaxPacketSize / 2 && !size_limiter_.is_limited(now);
     partial_packet_time_ = is_partial ? now : Instant::min();
+    if (fields.segments.back().priority != Priority::kControl) small_frame_time_ = partial_packet_time_;
   }
   if (size_limiter_.is_limited(now)) {
     repeat_segments();
@@ -608,6 +614,15 @@ Instant Channel::get_data_time(Priority priority) const {
   return priority == Priority::kRouting && can_produce_message() ? produce_at_ : kNever;
 }
 
+// All pairs of a segment exchange routes, and a frame takes airtime however small it is.
+Duration Channel::get_small_frame_interval() const {
+  const std::int64_t count = policy_.probing.transit_link_count;
+  if (count <= 1 || liveness_.may_be_leaf_link()) return {};
+  return std::min(
+      std::max(policy_.probing.queue_delay, kAckDelay) * (count * (count + 1)) / kChannelsPerQueueDelay,
+      policy_.probing.shared_retry_interval);
+}
+
 Instant Channel::get_send_time(Priority priority) const {
   const Instant data_time = get_data_time(priority);
   const std::size_t factor = size_limiter_.is_limited(largest_received_at_) ? kSmallPacketFlightFactor : 1;
@@ -622,8 +637,10 @@ Instant Channel::get_send_time(Priority priority) const {
   Instant release_time = pacer_.get_release_time(priority);
   if (is_lookup_waiting(priority))
     release_time = is_shared() ? pacer_.get_release_time(Priority::kRouting) : Instant::min();
-  return std::max({data_time, partial_packet_time_ + quality_.get_coalescing_delay(),
-                   size_limiter_.get_release_time(priority), std::min(release_time, borrow_time)});
+  return std::max(
+      {data_time, partial_packet_time_ + quality_.get_coalescing_delay(),
+       priority == Priority::kControl ? Instant::min() : small_frame_time_ + get_small_frame_interval(),
+       size_limiter_.get_release_time(priority), std::min(release_time, borrow_time)});
 }
 
 Instant Channel::get_deadline() const {

@@ -164,6 +164,8 @@ class Channel {
   }
   /// Returns from when `priority` has something to send.
   [[nodiscard]] Instant get_data_time(Priority priority) const;
+  /// Returns how long routing and directory messages wait after `small_frame_time_`.
+  [[nodiscard]] Duration get_small_frame_interval() const;
   /// Returns when `priority` may send its next segment; kNever if it has none or awaits an acknowledgment.
   [[nodiscard]] Instant get_send_time(Priority priority) const;
   StreamSender& get_sender(Priority priority) { return senders_[static_cast<std::size_t>(priority)]; }
@@ -183,6 +185,8 @@ class Channel {
   Instant stall_end_ = Instant::min();
   /// When the latest packet with segments was sent, if it had free space.
   Instant partial_packet_time_ = Instant::min();
+  /// The same for routing and directory segments. An acknowledgment that is due does not reset it.
+  Instant small_frame_time_ = Instant::min();
   Instant loaded_at_{};
   /// See NeighborStatus::drain_rate. It is the value at `loaded_at_`.
   std::int64_t drain_rate_ = 0;

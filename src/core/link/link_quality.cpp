@@ -8,6 +8,8 @@ namespace {
 
 /// A longer gap is an outage, which says little about the loss ratio.
 constexpr std::uint64_t kMaxCountedGap = 6;
+/// Below this ratio, random loss causes such a gap once in 15,000 packets.
+constexpr float kMaxOutageLossRatio = 0.2F;
 constexpr float kMinLossSampleCount = 12;
 constexpr Duration kMinRetransmissionTimeout = 20ms;
 constexpr Duration kMaxRetransmissionTimeout = 5s;
@@ -52,6 +54,13 @@ void LossEstimator::record_change(const WindowChange& change) {
   }
   for (std::uint64_t count = 0; count < change.sent_count; ++count)
     run_.probability *= 1 - run_.initial_ratio;
+}
+
+WindowChange LossEstimator::remove_outage(const WindowChange& change) const {
+  const bool is_outage = change.get_lost_count() >= kMaxCountedGap && sent_count_ >= kMinLossSampleCount &&
+                         get_ratio() < kMaxOutageLossRatio;
+  return is_outage ? WindowChange{static_cast<std::uint64_t>(change.arrived_count) + 1, change.arrived_count}
+                   : change;
 }
 
 bool LossEstimator::discard_ended_loss() {

@@ -18,6 +18,8 @@ class LossEstimator {
   explicit LossEstimator(float history_size = 256) : history_size_(history_size) {}
 
   void record_change(const WindowChange& change);
+  /// Returns `change`, with a single loss in place of a gap that the loss ratio does not explain.
+  [[nodiscard]] WindowChange remove_outage(const WindowChange& change) const;
   /// Call once per kEstimateUpdateInterval, so that an idle link forgets too.
   void age_history();
   /// Call once per kEstimateUpdateInterval. Discards the losses, and returns true, if the packets since the
@@ -58,8 +60,13 @@ class LinkQuality {
   void record_round_trip(Instant now, Duration sample, bool is_loaded = false);
   /// The same, for a round trip during which this process was not stalled.
   void record_congestion_sample(Duration sample);
-  void record_inbound(const WindowChange& change) { inbound_loss_.record_change(change); }
-  void record_outbound(const WindowChange& change) { outbound_loss_.record_change(change); }
+  /// With `follows_silence`, a long gap is an outage.
+  void record_inbound(const WindowChange& change, bool follows_silence = false) {
+    inbound_loss_.record_change(follows_silence ? inbound_loss_.remove_outage(change) : change);
+  }
+  void record_outbound(const WindowChange& change, bool follows_silence = false) {
+    outbound_loss_.record_change(follows_silence ? outbound_loss_.remove_outage(change) : change);
+  }
   void age_estimates(Instant now);
 
   /// Returns whether get_min_round_trip has had samples from after a mass start, and without load.

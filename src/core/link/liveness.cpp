@@ -187,7 +187,9 @@ void Liveness::schedule_burst_probe(Instant now) {
 
 // On a shared interface, the packets for other neighbors can be in front of a probe.
 Duration Liveness::get_burst_timeout() const {
-  return std::max(quality_.get_probe_timeout(), std::min(policy_.min_retry_interval, kUrgentRetryInterval));
+  if (policy_.min_retry_interval == 0s) return quality_.get_probe_timeout();
+  return std::max(quality_.get_probe_timeout() + 2 * policy_.queue_delay,
+                  std::min(policy_.min_retry_interval, kUrgentRetryInterval));
 }
 
 bool Liveness::record_probe(Instant now) {

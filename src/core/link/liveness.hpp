@@ -42,6 +42,8 @@ struct ProbePolicy {
   std::int64_t user_packet_rate = 0;
   /// The number of adjacencies that lead to no leaf.
   std::int64_t transit_link_count = 0;
+  /// By how much the latest round trips of all adjacencies have exceeded their minimum.
+  Duration queue_delay{};
 };
 
 class Liveness {

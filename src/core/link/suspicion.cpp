@@ -11,8 +11,6 @@ constexpr float kExchangesPerHour = 36'000;
 constexpr float kUnmeasuredRoundTripLoss = 0.2F;
 /// Without traffic, a burst of messages or a busy host explains a shorter silence better than a failure.
 constexpr Duration kMinIdleSilence = 1s;
-/// A link can stall for 200 ms without failing, and a false suspicion can export a group to the whole mesh.
-constexpr Duration kMinBusySilence = 250ms;
 /// One long stall must not slow the detection for minutes. A longer queue raises the retry timeout instead.
 constexpr Duration kMaxPeakRoundTrip = 600ms;
 /// One burst of messages multiplies the round trip of a slow link.
@@ -39,10 +37,14 @@ std::uint32_t get_suspicion_probe_count(float round_trip_loss) {
   return std::max(probe_count, kMinProbeCount);
 }
 
-void Suspicion::record_round_trip(Instant now, Duration sample) {
-  if (sample < get_peak_round_trip(now)) return;
-  peak_round_trip_ = std::min(sample, kMaxPeakRoundTrip);
-  peak_measured_at_ = now;
+void PeakDuration::record_sample(Instant now, Duration sample) {
+  if (sample < get_peak(now)) return;
+  peak_ = std::min(sample, kMaxPeakRoundTrip);
+  measured_at_ = now;
+}
+
+Duration PeakDuration::get_peak(Instant now) const {
+  return Duration(peak_.count() >> std::min<std::int64_t>((now - measured_at_) / kPeakHalfLife, 32));
 }
 
 float Suspicion::get_assumed_loss() const {
@@ -54,7 +56,8 @@ void Suspicion::record_answer(Instant now) {
   if ((std::exchange(is_late_, false) || is_suspect()) && timeout_count_ > 0) {
     ended_silence_ = now - silent_since_;
     // The route changes of false suspicions must not add to the overload that causes them.
-    if (is_suspect() && ended_silence_ <= kMaxStallSilence) record_round_trip(now, ended_silence_);
+    if (is_suspect() && ended_silence_ <= kMaxStallSilence)
+      suspect_silences_.record_sample(now, ended_silence_);
   }
   timeout_count_ = 0;
   if (!is_suspect()) return;
@@ -78,7 +81,8 @@ void Suspicion::record_timeout(Instant now, Instant sent_at, ProbeReason reason,
   if (++timeout_count_ == 1) silent_since_ = sent_at;
   // A queue that user traffic has saturated before may grow again faster than the retry timeout adapts.
   const Duration min_silence =
-      std::max({get_peak_round_trip(now) * 3 / 2, kSlowRoundTripCount * quality_.get_slow_round_trip(),
+      std::max({std::max(round_trips_.get_peak(now), suspect_silences_.get_peak(now)) * 3 / 2,
+                kSlowRoundTripCount * quality_.get_slow_round_trip(),
                 get_min_silence(now < postponement_end_ ? ProbeReason::kIdle : reason)});
   // A queue drops probes in bursts, and no echo requests accompany them.
   const std::uint32_t probe_count = get_suspicion_probe_count(is_daemon_absent ? 0 : get_assumed_loss()) *
@@ -88,12 +92,7 @@ void Suspicion::record_timeout(Instant now, Instant sent_at, ProbeReason reason,
 }
 
 void Suspicion::record_burst_timeout(Instant now) {
-  is_late_ |= now >= postponement_end_ && now - silent_since_ >= get_peak_round_trip(now) * 3 / 2;
-}
-
-Duration Suspicion::get_peak_round_trip(Instant now) const {
-  return Duration(peak_round_trip_.count() >>
-                  std::min<std::int64_t>((now - peak_measured_at_) / kPeakHalfLife, 32));
+  is_late_ |= now >= postponement_end_ && now - silent_since_ >= round_trips_.get_peak(now) * 3 / 2;
 }
 
 }  // namespace vento::link_detail

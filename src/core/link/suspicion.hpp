@@ -12,6 +12,8 @@
 
 namespace vento::link_detail {
 
+/// A link can stall for 200 ms without failing, and a false suspicion can export a group to the whole mesh.
+inline constexpr Duration kMinBusySilence = 250ms;
 /// The least duration of a repeated suspicion, which limits how often a fading link can change routes.
 inline constexpr Duration kMinSuspicionTime = 1s;
 /// A suspicion or an interruption within this time after the previous one is a repetition.
@@ -27,11 +29,22 @@ enum class ProbeReason : std::uint8_t {
   kHint,     ///< Another node already suspects the neighbor.
 };
 
+/// The longest recent sample, which decays.
+class PeakDuration {
+ public:
+  void record_sample(Instant now, Duration sample);
+  [[nodiscard]] Duration get_peak(Instant now) const;
+
+ private:
+  Instant measured_at_{};
+  Duration peak_{};
+};
+
 class Suspicion {
  public:
   explicit Suspicion(const LinkQuality& quality) : quality_(quality) {}
 
-  void record_round_trip(Instant now, Duration sample);
+  void record_round_trip(Instant now, Duration sample) { round_trips_.record_sample(now, sample); }
   /// Until `end_time`, every silence needs the length that is suspect on an idle link.
   void postpone_suspicion(Instant end_time) { postponement_end_ = end_time; }
   void record_answer(Instant now);
@@ -52,8 +65,6 @@ class Suspicion {
   [[nodiscard]] bool is_suspect() const { return suspected_at_ != kNever; }
 
  private:
-  [[nodiscard]] Duration get_peak_round_trip(Instant now) const;
-
   const LinkQuality& quality_;
   Instant suspected_at_ = kNever;
   /// The end of the previous suspicion.
@@ -62,8 +73,9 @@ class Suspicion {
   /// When the first of the `timeout_count_` packets since the latest answer was sent.
   Instant silent_since_{};
   std::uint32_t timeout_count_ = 0;
-  Instant peak_measured_at_{};
-  Duration peak_round_trip_{};
+  /// Stalls count as round trips, and delay both states. Short cuts delay only the costly suspicion.
+  PeakDuration round_trips_;
+  PeakDuration suspect_silences_;
   /// The length of a late or suspect silence that has ended and is not classified yet, or 0.
   Duration ended_silence_{};
   bool is_late_ = false;

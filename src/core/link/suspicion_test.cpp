@@ -304,6 +304,34 @@ TEST_P(LatenessTest, AnOutageDoesNotDelayTheDetectionOfTheNext) {
   }
 }
 
+TEST_P(LatenessTest, ASuspectCutDoesNotDelayTheDetourAtTheNext) {
+  for (int count = 0; count < 3; ++count) {
+    network.set_loss(100);
+    EXPECT_TRUE(network.run_until(100ms, [&] { return is_late(network.left); })) << count;
+    network.run_busy_for(500ms);
+    network.set_loss(0);
+    network.run_busy_for(3s);
+  }
+}
+
+TEST(RepeatedCuts, DoNotCountAsLossOnALinkWithALongRoundTrip) {
+  Network network(1, {.delay = 27ms, .rate_kbit = 12'000});
+  for (Host& host : network.hosts) {
+    host.config.max_stall_time = 9s;
+    network.restart_host(host);
+  }
+  network.run_busy_for(20s);
+  for (int count = 0; count < 6; ++count) {
+    network.set_loss(100);
+    EXPECT_TRUE(network.run_until(650ms, [&] {
+      return network.left.link->is_suspect(network.left.neighbor);
+    })) << count;
+    network.run_busy_for(1500ms);
+    network.set_loss(0);
+    network.run_busy_for(8s);
+  }
+}
+
 TEST_P(LatenessTest, AStalledNeighborWhoseKernelAnswersIsNotLate) {
   LinkLayer& link = *network.left.link;
   network.right.stalled_until = network.now + 2s;
