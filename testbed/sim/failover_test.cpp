@@ -60,6 +60,28 @@ TEST_P(Failover, TrafficDoesNotTryEachIdleLinkOfAFailedHub) {
   EXPECT_LE(report["max_outage_s"], 0.2);
 }
 
+TEST_P(Failover, TwoLateLinksOfAHubStartTheExportsOfItsSplitGroups) {
+  RunInput input = build_wheel(GetParam());
+  input.settings.group_sizes = {4, 4, 4, 4, 4, 4};
+  input.scenario.flows.clear();
+  for (NodeIndex node = 0; node < kRimSize; ++node)
+    input.scenario.flows.push_back({node, (node + kRimSize / 2) % kRimSize, 100});
+  const Report report = run_fault(input, {OperationKind::kPowerOff, {kHub}});
+  EXPECT_GT(report["outage_p50_s"], 0);
+  EXPECT_LE(report["outage_p50_s"], 0.15);
+}
+
+TEST_P(Failover, RepeatedShortCutsLosePacketsOnlyAtFirst) {
+  RunInput input = build_wheel(GetParam());
+  input.scenario.duration = 30s;
+  for (Duration time = 5s; time < 25s; time += 1s) {
+    input.scenario.events.push_back({time, {.kind = OperationKind::kLinkCut, .links = {{1, 0}}}});
+    input.scenario.events.push_back({time + 150ms, {.kind = OperationKind::kLinkUp, .links = {{1, 0}}}});
+  }
+  // Each of the 20 cuts would lose at least 5 packets.
+  EXPECT_LE(Simulation(input).run_scenario()["undelivered_packet_count"], 35);
+}
+
 TEST_P(Failover, CarrierLossNeedsNoHoldTime) {
   RunInput input = build_wheel(GetParam());
   // Without the links from its ring neighbors to the hub, node 0 has only longer alternatives.

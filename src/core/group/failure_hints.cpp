@@ -25,16 +25,18 @@ void FailureHints::handle_hint(NeighborId source, FailureHint hint) {
     links_.postpone_suspicions(context_.now + FailedLinks::kLifetime);
   bool has_path = groups_.get_global_routes().record_failure(hint.link);
   for (auto& [id, group] : groups_.get_memberships()) has_path |= group.routes.record_failure(hint.link);
+  // One late link may have stalled. Two of one node show that the node has failed.
+  const bool is_confirmed = !hint.is_early || known_links_.is_affected(context_.now, {hint.link.suspect});
   const bool is_forwarded = has_path && hint.hop_count++ < kMaxHopCount;
 
   std::erase_if(pending_hints_, [&](const PendingHint& pending) { return pending.expiry <= context_.now; });
   PendingHint& pending =
       pending_hints_.emplace_back(PendingHint{hint, context_.now + FailedLinks::kLifetime});
   for (const auto& [neighbor, summary] : groups_.get_summaries()) {
-    if (neighbor == source) continue;
     if (links_.get_neighbor(neighbor).incarnation == hint.link.suspect) {
-      links_.verify_neighbor(neighbor, !hint.is_early);
-    } else if (is_forwarded && !summary.is_leaf && !links_.is_saturated(neighbor)) {
+      if (neighbor != source || (hint.is_early && is_confirmed))
+        links_.verify_neighbor(neighbor, is_confirmed);
+    } else if (neighbor != source && is_forwarded && !summary.is_leaf && !links_.is_saturated(neighbor)) {
       pending.neighbors.insert(neighbor);
       links_.request_batched_transmission(neighbor);
     }

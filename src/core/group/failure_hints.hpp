@@ -16,7 +16,8 @@ struct FailureHint {
   FailedLink link;
   /// The number of times that the hint has been sent.
   std::uint8_t hop_count = 0;
-  /// The link is only late, so the other links of the suspect need the usual silence to become suspect.
+  /// The link is only late. Until a second link of the suspect is, each needs the usual silence to become
+  /// suspect.
   bool is_early = false;
 
   VENTO_FIELDS(link.reporter, link.suspect, hop_count, is_early)

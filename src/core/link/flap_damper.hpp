@@ -15,12 +15,15 @@ class FlapDamper {
   bool record_failure(Instant now) {
     penalty_end_ = std::min(std::max(penalty_end_, now) + kPenaltyPerFailure, now + kMaxPenalty);
     release_time_ = now + (penalty_end_ - now - kFreePenalty) / kSuppressionDivisor;
+    // The suppression is no evidence of a stable link.
+    if (is_unstable(now)) unstable_until_ = std::max(unstable_until_, release_time_ + kRepetitionWindow);
     return release_time_ > now;
   }
 
   /// Records a carrier loss, or the end of a short cut.
   void record_interruption(Instant now) {
-    if (now < interrupted_at_ + kRepetitionWindow) unstable_until_ = now + kRepetitionWindow;
+    if (is_unstable(now) || now < interrupted_at_ + kRepetitionWindow)
+      unstable_until_ = now + kRepetitionWindow;
     interrupted_at_ = now;
   }
   /// Returns whether the link was interrupted repeatedly, so that traffic should stay on its detour.

@@ -58,14 +58,19 @@ void Interface::set_config(const InterfaceConfig& config) {
 
 void Interface::record_retry_interval(Instant now, Duration interval) {
   remote_pace_.record_packet(now, interval);
-  if (interval > 0s) postpone_hello(remote_pace_.get_interval(now));
+  if (interval > 0s) postpone_hello(get_paced_hello_interval(remote_pace_.get_interval(now)));
 }
 
-void Interface::add_neighbor(Duration handshake_round_trip) {
+// A late hub needs no hellos to keep a neighbor, and a station that has none sends its own.
+Duration Interface::get_paced_hello_interval(Duration pace) const {
+  return pace > 0s && has_neighbor() ? kMaxUnverifiedHelloInterval : pace;
+}
+
+void Interface::add_neighbor(Duration handshake_round_trip, Duration pace) {
   const Duration interval = std::min(kRoundTripsPerHello * handshake_round_trip, kMaxUnverifiedHelloInterval);
   min_hello_interval_ = neighbor_count_ == 0 ? interval : std::min(min_hello_interval_, interval);
-  postpone_hello(min_hello_interval_);
   ++neighbor_count_;
+  postpone_hello(std::max(min_hello_interval_, get_paced_hello_interval(pace)));
   update_policy();
 }
 
@@ -143,7 +148,9 @@ void Interface::prepare_hello(Instant now, Random& random, Duration min_interval
   hello.hello_index = policy_.next_hello_index++;
   hello.requests_hello_report = !is_multicast_verified_;
   const bool is_beacon = neighbor_count_ >= kMinBeaconNeighborCount;
-  const Duration interval = std::max({get_hello_interval(now), min_interval, remote_pace_.get_interval(now)});
+  const Duration interval =
+      std::max(get_hello_interval(now),
+               get_paced_hello_interval(std::max(min_interval, remote_pace_.get_interval(now))));
   const Duration jittered_part = is_beacon ? interval / kBeaconJitterDivisor : interval;
   schedule_hello(now + interval - jittered_part + random.add_jitter(jittered_part));
   if (is_beacon) {

@@ -18,7 +18,8 @@ class Interface {
   void record_new_peer() { postpone_hello(kHandshakeHelloInterval); }
   /// Spaces the hellos as the sender of a packet asks.
   void record_retry_interval(Instant now, Duration interval);
-  void add_neighbor(Duration handshake_round_trip);
+  /// `pace` is the retry interval that either end asks for, or 0.
+  void add_neighbor(Duration handshake_round_trip, Duration pace);
   void remove_neighbor(Instant now);
   /// Spaces hellos and challenges for a while, since the queue of a slow adjacency outlives it.
   void record_slow_round_trip(Instant now, Duration round_trip);
@@ -59,6 +60,7 @@ class Interface {
   /// Sends the next hello no earlier than `min_interval` after the previous one.
   void postpone_hello(Duration min_interval);
   void schedule_hello(Instant time);
+  [[nodiscard]] Duration get_paced_hello_interval(Duration pace) const;
   [[nodiscard]] Duration get_hello_interval(Instant now) const;
   /// Returns the interval at which packets without messages use `percent` of the configured rate, or zero.
   [[nodiscard]] Duration get_interval_for_share(std::int64_t percent) const;

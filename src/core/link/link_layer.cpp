@@ -436,10 +436,9 @@ void LinkLayer::set_gateway(bool is_gateway) {
 
 void LinkLayer::verify_neighbor(NeighborId neighbor, bool is_suspected_elsewhere) {
   Peer* peer = state_->find_neighbor(neighbor);
-  if (peer == nullptr ||
-      !peer->get_channel().get_liveness().start_verification(state_->now, is_suspected_elsewhere))
-    return;
-  peer->get_channel().request_probe(state_->now);
+  if (peer == nullptr) return;
+  if (peer->get_channel().get_liveness().start_verification(state_->now, is_suspected_elsewhere))
+    peer->get_channel().request_probe(state_->now);
   peer->update_deadline(state_->now);
 }
 

@@ -144,6 +144,7 @@ void Liveness::set_capacity(std::int64_t capacity, std::int64_t share_count) {
 
 bool Liveness::start_verification(Instant now, bool is_suspected_elsewhere) {
   is_suspected_elsewhere_ = is_suspected_elsewhere || (is_suspected_elsewhere_ && now < verification_end_);
+  if (is_suspected_elsewhere && is_late()) retry_at_ = std::min(retry_at_, now);
   if (now < verification_end_) return false;
   verification_end_ = now + kVerificationTime;
   return true;
@@ -203,8 +204,8 @@ bool Liveness::record_probe(Instant now) {
   ++retry_count_;
   ProbeReason reason = is_urgent(now) ? ProbeReason::kTraffic : ProbeReason::kIdle;
   if (now < verification_end_ && is_suspected_elsewhere_) reason = ProbeReason::kHint;
-  suspicion_.record_timeout(now, std::exchange(probed_at_, now), reason, has_outdated_routes());
   if (has_sent_burst_) suspicion_.record_burst_timeout(now);
+  suspicion_.record_timeout(now, std::exchange(probed_at_, now), reason, has_outdated_routes());
   const bool is_suspicion_near = is_urgent(now) && !is_suspect() && quality_.get_congestion_delay() == 0s;
   is_kernel_probe_due_ = !is_on_standby_ && (is_suspicion_near || has_exited_ || is_kernel_answering() ||
                                              is_paced() || retry_count_ % kRetriesPerKernelProbe == 0);

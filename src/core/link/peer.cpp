@@ -265,7 +265,8 @@ void Peer::open_session(Instant now, Instant arrived_at, const HandshakeFields& 
   const Duration round_trip =
       std::clamp(Duration(static_cast<std::int32_t>(get_timestamp(arrived_at) - handshake.echoed_timestamp)),
                  Duration::zero(), kMaxHandshakeRoundTrip);
-  interface_->add_neighbor(round_trip);
+  interface_->add_neighbor(round_trip,
+                           std::max(context_.get_retry_interval(now), remote_pace_.get_interval(now)));
   const bool is_restarting =
       session_ && session_->info.incarnation != handshake.incarnation && !session_->info.is_suspect;
   const NeighborId neighbor = is_restarting ? session_->id : ++context_.last_neighbor_id;

@@ -87,7 +87,9 @@ void Suspicion::record_timeout(Instant now, Instant sent_at, ProbeReason reason,
   // A queue drops probes in bursts, and no echo requests accompany them.
   const std::uint32_t probe_count = get_suspicion_probe_count(is_daemon_absent ? 0 : get_assumed_loss()) *
                                     (quality_.get_congestion_delay() > 0s ? 2 : 1);
-  if (timeout_count_ >= probe_count && now - silent_since_ >= min_silence)
+  // A burst has more probes than that.
+  if ((timeout_count_ >= probe_count || (is_late_ && reason == ProbeReason::kHint)) &&
+      now - silent_since_ >= min_silence)
     suspected_at_ = std::min(suspected_at_, now);
 }
 

@@ -56,7 +56,7 @@ class Suspicion {
   /// Records that the packet sent at `sent_at` has timed out. If `is_daemon_absent`, loss does not explain
   /// that.
   void record_timeout(Instant now, Instant sent_at, ProbeReason reason, bool is_daemon_absent = false);
-  /// Records that a burst has timed out too. Call after record_timeout.
+  /// Records that a burst has timed out too. Call before the record_timeout of its last probe.
   void record_burst_timeout(Instant now);
 
   /// Returns the round-trip loss, or a cautious value before there is an estimate.
