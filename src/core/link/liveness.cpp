@@ -26,9 +26,11 @@ constexpr Duration kMaxFirstRetryDelay = 800ms;
 constexpr Duration kMaxRetryInterval = 200ms;
 constexpr int kAdvanceDivisor = 32;
 constexpr int kLeafAdvanceCount = 3;
-/// An exchange on a marginal link takes 10 packets or more, and a hub can have hundreds of idle leaves. Their
+/// An exchange on a marginal link takes 10 packets or more, and a late hub can have hundreds of leaves. Their
 /// probes are as rare as kMinFinalRetryTime allows.
 constexpr int kUnusedIntervalPercent = 260;
+/// That lasts this long after the hub was late, or their probes would make it late again.
+constexpr Duration kLateHubMemory = 1min;
 constexpr std::uint32_t kSpacedRetryCount = 3;
 constexpr Duration kMinSpacedRetryInterval = 500ms;
 /// Busy probes take 4.5% of 64 kbit/s, so their interval grows to this multiple of the congestion delay.
@@ -293,7 +295,7 @@ Instant Liveness::get_deadline() const {
     interval = get_busy_interval(progress_at_);
   } else if (stub_role_ != StubRole::kNone && quality_.get_queue_margin() == 0s) {
     // Only the sender of a probe measures the round trip, so the ends take turns while that is long.
-    if (progress_at_ >= policy_.busy_until) interval = interval * kUnusedIntervalPercent / 100;
+    if (progress_at_ < paced_at_ + kLateHubMemory) interval = interval * kUnusedIntervalPercent / 100;
     return start + interval -
            (stub_role_ == StubRole::kLeaf ? kLeafAdvanceCount : 0) * interval / kAdvanceDivisor;
   } else if (progress_at_ + remote_interval_ < remote_busy_until_) {

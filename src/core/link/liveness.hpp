@@ -72,7 +72,10 @@ class Liveness {
   /// Sets the shortest probe interval that this node affords the link, at most kBusyProbeInterval.
   void set_budget_interval(Duration interval) { budget_interval_ = interval; }
   /// Sets the least interval between retries while an end is late, or 0.
-  void set_retry_pace(Duration retry_pace) { retry_pace_ = retry_pace; }
+  void set_retry_pace(Instant now, Duration retry_pace) {
+    retry_pace_ = retry_pace;
+    if (is_paced()) paced_at_ = now;
+  }
   void set_stub_role(StubRole role) { stub_role_ = role; }
   /// Treats the link as busy for a moment, because another node suspects the neighbor. Returns false if an
   /// earlier call is still in effect.
@@ -200,6 +203,7 @@ class Liveness {
   std::uint32_t answered_retry_count_ = 0;
   Duration max_stall_time_{};
   Duration retry_pace_{};
+  Instant paced_at_ = Instant::min();
   /// The latest link packet, echo reply or other frame of the neighbor.
   Instant heard_at_ = Instant::min();
   /// The least interval that the capacity allows, and the count, of the retries before the detection limit.

@@ -508,7 +508,7 @@ void Peer::update_stub_role() {
 void Peer::update_retry_pace(Instant now) {
   Liveness& liveness = session_->channel.get_liveness();
   const Duration pace = std::max(context_.get_retry_interval(now), remote_pace_.get_session_interval(now));
-  liveness.set_retry_pace(liveness.may_be_leaf_link() ? pace : 0s);
+  liveness.set_retry_pace(now, liveness.may_be_leaf_link() ? pace : 0s);
 }
 
 void Peer::record_neighbor_change() {

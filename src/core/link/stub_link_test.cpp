@@ -116,6 +116,24 @@ TEST_P(StubLinkTest, LateHubSlowsTheRetriesOfItsLeavesUntilItHasCaughtUp) {
   EXPECT_EQ(hub.messages[Priority::kControl].size(), 3U);
 }
 
+TEST_P(StubLinkTest, LateHubGetsFewerProbesForAMinuteAndStillDetectsACut) {
+  const auto make_hub_late = [&] {
+    hub.stalled_until = network.now + 500ms;
+    leaf.send_messages(Priority::kControl, 1, 50);
+    network.run_for(1s);
+  };
+  make_hub_late();
+  EXPECT_LE(count_probes(leaf), 4);
+  network.run_busy_for(40s);
+  EXPECT_NEAR(count_probes(leaf), 10, 1);
+  make_hub_late();
+  network.run_busy_for(network.draw_duration(10s));
+  leaf.conditions.loss_percent = 100;
+  network.run_busy_for(12s);
+  EXPECT_EQ(hub.down_count, 1);
+  EXPECT_EQ(leaf.down_count, 1);
+}
+
 TEST_P(StubLinkTest, LeavesKeepTheirTokensForTheLateAnswerOfARestartedHub) {
   network.restart_host(hub);
   for (InterfaceIndex index = 100; index < 700; ++index)
