@@ -69,7 +69,7 @@ void SharedBudget::charge_packet(Instant now, std::size_t size, std::int64_t rat
 }
 
 Instant SharedBudget::get_release_time(Priority priority) const {
-  const std::array release_times{full_at_ - kSharedBurstTime, full_at_, kNever};
+  const std::array release_times{full_at_ - kSharedBurstTime, full_at_, full_at_};
   return release_times[static_cast<std::size_t>(priority)];
 }
 
