@@ -178,7 +178,9 @@ void Gossip::handle_summary(NeighborId neighbor, NodeSummary summary) {
                                return previous->second.find_membership(group.id) == nullptr &&
                                       groups_.find_group(group.id) != nullptr;
                              });
+  const bool was_queued = is_queued_leaf(neighbor);
   groups_.set_summary(neighbor, std::move(summary));
+  if (was_queued && !is_queued_leaf(neighbor)) links_.request_transmission(neighbor);
   update_leaf_link(neighbor);
   NeighborState& state = neighbors_.at(neighbor);
   if (find_offer(neighbor)) return;
@@ -285,13 +287,28 @@ bool Gossip::is_voter(NeighborId neighbor) const {
   });
 }
 
+// With a route to a gateway, the leaf would search for it and open a session that no reply can reach.
+bool Gossip::is_queued_leaf(NeighborId neighbor) const {
+  if (!context_.has_join_backlog || daemon_.is_restarted || find_offer(neighbor).value_or(0) != 0)
+    return false;
+  const auto summary = groups_.get_summaries().find(neighbor);
+  return summary == groups_.get_summaries().end() ||
+         (summary->second.is_unplaced_leaf() && groups_.list_shared_groups(neighbor).empty());
+}
+
 bool Gossip::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates) {
+  RouteScope& global_routes = groups_.get_global_routes();
+  const RouteScope::Peer& peer = global_routes.get_peers().at(neighbor);
+  // A gateway that has been sent would not be withdrawn.
+  const bool is_first_message = !peer.is_complete && neighbors_.at(neighbor).partial_message_count == 0;
+  if (peer.needs_gateways ? is_first_message && is_queued_leaf(neighbor)
+                          : !is_queued_leaf(neighbor) && !gateway_deferral_.has_deferred_gateways(neighbor))
+    global_routes.set_gateway_need(neighbor, !peer.needs_gateways);
   const SharedGroups shared_groups = groups_.list_shared_groups(neighbor);
   const bool awaits_election = is_returning_hub() && !shared_groups.empty() &&
                                groups_.get_summaries().at(neighbor).is_leaf && !is_voter(neighbor);
   std::size_t size = 0;
-  return !groups_.is_synchronizing() &&
-         groups_.get_global_routes().collect_updates(neighbor, updates, size) &&
+  return !groups_.is_synchronizing() && global_routes.collect_updates(neighbor, updates, size) &&
          std::ranges::all_of(shared_groups, [&](Membership* group) {
            // The waves of a new root reach a leaf before it has attached, so they could not release these.
            return awaits_election ||

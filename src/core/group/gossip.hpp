@@ -97,6 +97,8 @@ class Gossip {
   /// Returns whether this node has rebooted next to many leaves, and has no slot yet. Until then only the
   /// voters among them get the routes of their groups, so that the elections do not queue behind the others.
   [[nodiscard]] bool is_returning_hub() const;
+  /// Returns whether `neighbor` may be a leaf that waits in this node's backlog, and needs no routes yet.
+  [[nodiscard]] bool is_queued_leaf(NeighborId neighbor) const;
   [[nodiscard]] bool is_voter(NeighborId neighbor) const;
   /// Appends one batch of routes. Returns false if some did not fit.
   bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates);
