@@ -12,4 +12,4 @@ The adjacent gateway's route may also have been late.
 **Open in the daemon.** A session stays with its gateway, so a cost that is wrong for a moment can leave a home with a farther gateway than necessary. These tests no longer show that.
 
 **Second look.** With the default costs, the 40 set-ups passed twice, and two failed in a third run, at loads of 50 to 100 on 32 cores. A veth link measured 2 in most readings, but also 3 and 4,
-so one hop can equal two. In one failure a gateway three hops away took a fixed prefix from one at two hops after a relay's restart. The first guess was the cost of 16 that a new adjacency has for about 0.1 s, but a gateway at five hops took it in none of 12 runs. The tests of `test_gateway_choice.py`, whose near gateway announces first, use the defaults again. The others keep equal costs.
+so one hop can equal two. In one failure a gateway three hops away took a fixed prefix from one at two hops after a relay's restart. The first guess was the cost of 16 that a new adjacency has for about 0.1 s, but a gateway at five hops took it in none of 12 runs. The cause was [a low first measurement](restart-drops-fixed-prefix.md). The tests of `test_gateway_choice.py`, whose near gateway announces first, use the defaults again. The others keep equal costs.

@@ -12,3 +12,13 @@ records. Retaining each lost gateway route for 4 s was rejected: with a second g
 by that time.
 
 **Tests.** `test_restart_loses_no_traffic_to_a_fixed_prefix`.
+
+## Again, with measured costs
+
+Once costs followed the rate, the restart of a relay two hops from one gateway and three from another reset a download in 6 of 22 runs, and in none of 12 with 0.3.0 (real daemons, loads of 65 to 85 on 32 cores).
+The restarted daemon's first train read 20 to 100 Mbit/s instead of 150, and stood for 10 s. In one run the switch came at once instead, while the new adjacencies cost 16.
+
+**Fix.** A router keeps the gateway of a fixed prefix while that path has risen by at most 32, unless another is cheaper than it has ever been. A nearer gateway thus still wins. No download was reset in 22 runs; in two more the set-up timed out,
+probably because the first measurements made the far gateway the nearer one. A constant margin cannot do both: a hop costs 1.1, and the noise was up to 6. A second train after 1 s would cost every link of a cold start that much, and was not tried.
+
+**Test.** `AFixedPrefixKeepsItsGatewayThroughASmallRiseOfTheCost`.

@@ -1,5 +1,7 @@
 #include "routing/route_scope.hpp"
 
+#include "link/link_cost.hpp"
+
 namespace vento {
 namespace {
 
@@ -72,6 +74,12 @@ std::uint16_t get_destination_limit(const Route& route) {
       route.destination.kind == DestinationKind::kNetwork && route.value != kLargeNetwork;
   return is_small_network || route.destination.kind == DestinationKind::kExport ? kOptionalDestinationLimit
                                                                                 : kMaxDestinationsPerScope;
+}
+
+/// The `detail` of the route to an announced prefix is its address and its length.
+bool is_fixed_prefix_route(const Route& route) {
+  return route.destination.kind == DestinationKind::kGateway &&
+         route.detail.size() == sizeof(Ipv6Address) + 1 && route.detail.back() != 0;
 }
 
 }  // namespace
@@ -419,6 +427,9 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     if ((candidate.is_overlapping || (is_export && is_yielding_)) && metric >= kSuspectMetric) continue;
     if (is_current ? metric > selected_metric : metric >= std::min(selected_metric, switch_metric)) continue;
     if (!is_current && contains(ended_originations_, candidate.origination)) continue;
+    if (candidate.value != entry.feasible_value && is_fixed_prefix_route(candidate) &&
+        metric >= get_gateway_switch_metric(entry))
+      continue;
     const bool has_new_holder =
         is_child && candidate.value != entry.feasible_value && candidate.value != entry.former_value;
     const bool is_new_peer = is_child && !entry.best && peer.preceding_query >= entry.query;
@@ -445,6 +456,8 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   if (held_metric < selected_metric || selected == nullptr) held_[destination] = entry.hold_end;
   if (selected != nullptr) {
     entry.feasible_metric = std::min(entry.feasible_metric, selected_metric);
+    entry.lowest_metric = std::min(
+        selected->value == entry.feasible_value ? entry.lowest_metric : kInfiniteMetric, selected_metric);
     // The paths to a position's former holder are still being withdrawn.
     if (const auto value = std::exchange(entry.feasible_value, selected->value);
         is_child && value != 0 && value != selected->value)
@@ -460,6 +473,18 @@ RouteScope::Metric RouteScope::get_switch_metric(const Entry& entry) const {
   if (current == entry.candidates.end()) return kInfiniteMetric;
   const Metric metric = get_metric(*current, peers_.at(current->next_hop));
   return metric >= kSuspectMetric ? kSuspectMetric : metric / 2;
+}
+
+// Another gateway resets the connections. Measured costs vary, and both links of a restarted relay have
+// kBaseCost at first.
+RouteScope::Metric RouteScope::get_gateway_switch_metric(const Entry& entry) const {
+  if (!entry.best) return kInfiniteMetric;
+  const auto current = std::ranges::find(entry.candidates, entry.best->next_hop, &Route::next_hop);
+  const bool is_tolerated = current != entry.candidates.end() && current->value == entry.best->value &&
+                            (!gateway_filter_ || gateway_filter_(*current)) &&
+                            get_metric(*current, peers_.at(current->next_hop)) <=
+                                entry.lowest_metric + to_fine_cost(2 * link_detail::kBaseCost, 0);
+  return is_tolerated ? entry.lowest_metric : kInfiniteMetric;
 }
 
 bool RouteScope::has_worsened(const Entry& entry) const {

@@ -319,6 +319,8 @@ class RouteScope {
     /// The lowest own metric since the last hold time ended, and the `value` of that route.
     Metric feasible_metric = kInfiniteMetric;
     std::uint64_t feasible_value = 0;
+    /// The lowest own metric since `value` last changed.
+    Metric lowest_metric = kInfiniteMetric;
     /// The holder of a child's position before `feasible_value`.
     std::uint64_t former_value = 0;
     Instant hold_end{};
@@ -351,6 +353,8 @@ class RouteScope {
   void update_candidate(Destination destination, Entry& entry, NeighborId neighbor, const Route* candidate);
   /// Returns the metric below which another path replaces the current one of an export.
   [[nodiscard]] Metric get_switch_metric(const Entry& entry) const;
+  /// Returns the metric below which another gateway replaces the current one of a fixed prefix.
+  [[nodiscard]] Metric get_gateway_switch_metric(const Entry& entry) const;
   /// Returns whether the next hop of `entry.best` now offers a worse path, or none.
   [[nodiscard]] bool has_worsened(const Entry& entry) const;
   /// Returns whether a known failure affects `entry.best`, which must exist.

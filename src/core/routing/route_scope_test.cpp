@@ -117,6 +117,23 @@ TEST_F(RouteScopeTest, AnswersTheQueriesAndWithdrawalsOfVersion030) {
   EXPECT_TRUE(take_updates(1).at(0).drained_exports.empty());
 }
 
+TEST_F(RouteScopeTest, AFixedPrefixKeepsItsGatewayThroughASmallRiseOfTheCost) {
+  const Destination destination{DestinationKind::kGateway, 1000};
+  const auto select_after = [&](std::uint64_t gateway, std::uint32_t cost) {
+    Route route{.destination = destination, .cost = cost, .value = gateway, .detail = Bytes(17, 48)};
+    scope.apply_update(peers.at(gateway - 1).id, {.routes = {route}});
+    context.now += kMaxRouteHoldTime;
+    scope.poll();
+    return scope.find_route(destination)->value;
+  };
+  EXPECT_EQ(select_after(1, 4), 1U);
+  EXPECT_EQ(select_after(2, 3), 2U);
+  EXPECT_EQ(select_after(2, 35), 2U);
+  EXPECT_EQ(select_after(1, 2), 1U);
+  EXPECT_EQ(select_after(2, 3), 1U);
+  EXPECT_EQ(select_after(1, 35), 2U);
+}
+
 TEST_F(RouteScopeTest, AnExportChangesItsNextHopOnlyForHalfTheCost) {
   const Destination destination{DestinationKind::kExport, 1};
   scope.apply_update(peers[0].id, {.exports = {{destination, 100000}}});
