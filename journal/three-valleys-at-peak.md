@@ -16,3 +16,8 @@ One 32-core host cannot answer them. 300 daemons with the lab take about 6 cores
 |---|---|---|
 | The first bridge starts up, so the profile drew servers across it | 470 flow packets a second dropped at 256 kbit/s, before any event | Each valley has its own servers and gateways |
 | With 1,000 hosts, a hub and its sectors counted as 30 hosts' share | 49 hosts without a node. A host without a tunnel prevents all clock correction | Such a hub counts as one share |
+
+## Further questions for one idle 32-core machine
+
+3. Does the repair below remove the one-node networks at full size? The shared machine simulates 6,000 nodes too slowly to reach the repair.
+4. How do 1,000 real homes with LANs share two gateways (`bench/run-gateways`)? Their daemons queue on global kernel locks, which stalls all other work on a host.

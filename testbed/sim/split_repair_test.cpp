@@ -130,5 +130,48 @@ TEST(SplitRepair, ANodeLeavesAFailedGroupAlthoughItsOwnGroupCannotCommit) {
   EXPECT_GT(split_count, 2);
 }
 
+// The chain loses its quorum with the hub. The working network at its end absorbs it slowly, so the far nodes
+// get their first order when their failure is old.
+void expect_no_founding_after_late_orders(std::uint64_t seed) {
+  constexpr NodeIndex kChainLength = 24;
+  constexpr NodeIndex kHub = kChainLength;
+  constexpr NodeIndex kOutsider = 63;
+  RunInput input{{}, {.seed = seed}};
+  for (NodeIndex node = 0; node <= kOutsider; ++node)
+    input.scenario.nodes.push_back({node, node != kOutsider});
+  for (NodeIndex node = 0; node < kChainLength; ++node) {
+    input.scenario.links.push_back(
+        {.source = node, .target = node == 0 ? kOutsider : node - 1, .up = node != 0, .delay_ms = 40});
+    input.scenario.links.push_back({node, kHub + node % 4});
+  }
+  for (NodeIndex node = kHub + 1; node < kOutsider; ++node) input.scenario.links.push_back({node, kHub});
+  Mesh mesh(input);
+  mesh.start_hosts();
+  mesh.get_scheduler().run_until(20s);
+  mesh.apply_operation({.kind = OperationKind::kStart, .nodes = {kOutsider}});
+  Operation power_off{.kind = OperationKind::kPowerOff};
+  for (NodeIndex node = kHub; node < kOutsider; ++node) power_off.nodes.push_back(node);
+  mesh.apply_operation(power_off);
+  mesh.get_scheduler().run_until(31s);
+  mesh.apply_operation({.kind = OperationKind::kLinkUp, .links = {{0, 0}}});
+
+  std::map<NodeIndex, Duration> order_times;
+  mesh.get_recorder().add_observer([&](const RecordEntry& entry) {
+    const auto* event = std::get_if<EventEntry>(&entry.body);
+    if (event == nullptr) return;
+    if (event->kind == "move_step" && event->detail.ends_with("(merge)"))
+      order_times.try_emplace(event->node, entry.time);
+    if (event->kind == "network_founded" && order_times.contains(event->node)) {
+      EXPECT_GT(entry.time - order_times.at(event->node), 1s) << event->node;
+    }
+  });
+  mesh.get_scheduler().run_until(80s);
+  EXPECT_GT(std::ranges::count_if(order_times, [](const auto& order) { return order.second > 46s; }), 3);
+}
+
+TEST(SplitRepair, ANodeFoundsNoNetworkRightAfterALateOrderToMove) {
+  for (std::uint64_t seed = 1; seed <= 3; ++seed) expect_no_founding_after_late_orders(seed);
+}
+
 }  // namespace
 }  // namespace vento::sim

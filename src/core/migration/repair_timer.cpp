@@ -3,7 +3,7 @@
 namespace vento {
 namespace {
 
-/// How much longer a holder waits if a working network is reachable but not adjacent.
+/// How much longer a group waits if a working network is reachable but not adjacent.
 constexpr Duration kAbsorptionTimeout = 8s;
 
 }  // namespace
@@ -15,6 +15,9 @@ bool RepairTimer::poll() {
   const bool has_failed = !is_booting && !ancestry.is_complete() && ancestry.groups.empty() &&
                           !groups_.is_repair_held(holder_.id, ancestry.failed_group);
   failure_timer_.update(context_, has_failed);
+  is_ordered_ = has_failed && (is_ordered_ || mover_.get_state() == Mover::State::kCommit ||
+                               mover_.was_ordered_within(kRequestTimeout));
+  order_timer_.update(context_, is_ordered_);
   unrepaired_timer_.update(context_, ancestry.failed_group != nullptr && !ancestry.is_moving());
   if (!is_booting &&
       (is_repair_overdue(ancestry) || is_request_overdue(ancestry.failed_group) ||
@@ -35,15 +38,16 @@ bool RepairTimer::poll() {
   // A holder with a network next to it would have to merge again. A node that was refused there would be
   // refused again.
   if (can_wait && mover_.was_ordered_within(kRequestTimeout + kMaxRetryInterval) &&
-      !failure_timer_.has_lasted(context_, std::min(kMaxFoundingDelay, context_.lease_duration / 4)))
+      !order_timer_.has_lasted(context_, std::min(kMaxFoundingDelay, context_.lease_duration / 4)))
     return false;
   if (!context_.has_reached(founding_time_) || !mover_.is_idle() || !mover_.can_start() ||
       (holder_.level == 0 && mover_.was_refused_within(kMoveTimeout))) {
     return false;
   }
   // A working network absorbs the failed groups hop by hop. Each further one would have to merge with it.
+  // Nodes outnumber the admissions of the mesh, so they also wait for the networks that groups found.
   if (can_wait && groups_.has_route_to_working_network() && !groups_.is_address_expiring(holder_.id) &&
-      !context_.has_reached(founding_time_ + kAbsorptionTimeout))
+      !context_.has_reached(founding_time_ + (holder_.level == 0 ? 2 : 1) * kAbsorptionTimeout))
     return false;
   return start_founding();
 }
@@ -61,8 +65,8 @@ bool RepairTimer::is_repair_overdue(const Ancestry& ancestry) const {
 // A full destination may keep a request waiting for longer than a split may last.
 bool RepairTimer::is_request_overdue(const Membership* parent) const {
   return mover_.get_state() == Mover::State::kCommit && mover_.get_reason() != MoveReason::kSplit &&
-         parent != nullptr && failure_timer_.has_lasted(context_, kFoundingDelay) &&
-         (failure_timer_.has_lasted(context_, kMaxFoundingDelay) ||
+         parent != nullptr && order_timer_.has_lasted(context_, kFoundingDelay) &&
+         (order_timer_.has_lasted(context_, kMaxFoundingDelay) ||
           groups_.has_fault_age(*parent, kMaxRepairHoldTime));
 }
 
@@ -78,6 +82,8 @@ bool RepairTimer::is_ancestor_stalled(const Ancestry& ancestry) const {
 bool RepairTimer::start_founding() {
   next_founding_ = context_.now + kRetryInterval;
   failure_timer_.reset();
+  order_timer_.reset();
+  is_ordered_ = false;
   founding_time_ = kNever;
   return true;
 }

@@ -37,6 +37,9 @@ class RepairTimer {
   Holder holder_;
   Mover& mover_;
   ConditionTimer failure_timer_;
+  /// Runs from the first order to move in this failure, which may come long after its start.
+  ConditionTimer order_timer_;
+  bool is_ordered_ = false;
   /// Runs while a group above the holder has failed, and no group in between moves.
   ConditionTimer unrepaired_timer_;
   Instant founding_time_ = kNever;
