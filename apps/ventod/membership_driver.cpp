@@ -78,6 +78,10 @@ std::string MembershipDriver::describe_certificate_problem() const {
     if (!certificate.allows_prefix(prefix))
       return fmt::format("it does not allow the announcement of {}", format_announced_prefix(prefix));
   }
+  if (!certificate.prefixes.empty() &&
+      !store.get_statements().contains(derive_statement_id(certificate.bytes)))
+    return fmt::format("its authority has {} other certificates with prefixes; use another one",
+                       kMaxStatementCount);
   return {};
 }
 

@@ -73,6 +73,10 @@ Admission Keyring::admit_certificate(Instant now, std::optional<InterfaceIndex> 
   const auto refuse = [&](CertificateFault fault) { return Admission{nullptr, fault, introduction.key_id}; };
   if (store_.is_revoked(introduction.key_id)) return refuse(CertificateFault::kRevoked);
   if (introduction.certificate.empty()) return {};
+  const auto cached = peers_.find(introduction.key_id);
+  if (cached != peers_.end() && cached->second.certificate == introduction.certificate &&
+      store_.is_trusted(cached->second.keys->authority))
+    return {cached->second.keys, CertificateFault::kNone, introduction.key_id};
   const std::optional<Statement> certificate = parse_statement(introduction.certificate);
   if (!certificate || !certificate->is_certificate()) return refuse(CertificateFault::kBad);
   PairKeys keys{certificate->public_key, derive_key_id(certificate->public_key), certificate->authority,
@@ -84,9 +88,6 @@ Admission Keyring::admit_certificate(Instant now, std::optional<InterfaceIndex> 
   auto& hash = keys.certificate_hash;
   crypto_generichash(hash.data(), hash.size(), certificate->bytes.data(), certificate->bytes.size(), nullptr,
                      0);
-  const auto cached = peers_.find(keys.key_id);
-  if (cached != peers_.end() && cached->second.keys->certificate_hash == hash)
-    return {cached->second.keys, CertificateFault::kNone, keys.key_id};
   if (std::ranges::count(bad_hashes_, hash) != 0) return refuse(CertificateFault::kBad);
 
   // The nonce binds a ticket to one certificate, whose signature this router verified before it issued that.
@@ -105,7 +106,7 @@ Admission Keyring::admit_certificate(Instant now, std::optional<InterfaceIndex> 
     }
   }
   derive_keys(keys);
-  return {cache_keys(keys), CertificateFault::kNone, keys.key_id};
+  return {cache_keys(keys, certificate->bytes), CertificateFault::kNone, keys.key_id};
 }
 
 bool Keyring::agree_on_secret(const Statement& certificate, PairKeys& keys) {
@@ -139,12 +140,14 @@ void Keyring::derive_keys(PairKeys& keys) const {
   keys.sealing_key = derived.sealing_key;
 }
 
-PairKeysPointer Keyring::cache_keys(const PairKeys& keys) {
+PairKeysPointer Keyring::cache_keys(const PairKeys& keys, const Bytes& certificate) {
   if (peers_.size() >= kMaxCachedPeerCount && !peers_.contains(keys.key_id)) {
     const auto victim = peers_.lower_bound(random_.draw_id());
     peers_.erase(victim != peers_.end() ? victim : peers_.begin());
   }
-  return peers_[keys.key_id].keys = std::make_shared<const PairKeys>(keys);
+  CachedPeer& peer = peers_[keys.key_id];
+  peer.certificate = certificate;
+  return peer.keys = std::make_shared<const PairKeys>(keys);
 }
 
 void Keyring::receive_revocation(Instant now, InterfaceIndex interface, ByteSpan list) {

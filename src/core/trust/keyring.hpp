@@ -111,6 +111,7 @@ class Keyring {
  private:
   struct CachedPeer {
     PairKeysPointer keys;
+    Bytes certificate;
     /// The one that the peer has issued to this router.
     Bytes ticket;
   };
@@ -119,7 +120,7 @@ class Keyring {
   /// Sets PairKeys::secret by public-key operations. Returns false if `certificate` is bad.
   bool agree_on_secret(const Statement& certificate, PairKeys& keys);
   void derive_keys(PairKeys& keys) const;
-  PairKeysPointer cache_keys(const PairKeys& keys);
+  PairKeysPointer cache_keys(const PairKeys& keys, const Bytes& certificate);
 
   TrustStore& store_;
   Random& random_;
