@@ -275,6 +275,7 @@ TEST(CertifiedHandshake, TheLargestCertificateFitsAChallenge) {
   MemberNetwork network(1);
   connect_members(network);
   std::vector<Ipv6Prefix> prefixes;
+  prefixes.reserve(kMaxCertifiedPrefixCount);
   for (std::uint8_t index = 0; index < kMaxCertifiedPrefixCount; ++index)
     prefixes.push_back({{0x20, index}, 32});
   network.get_router(network.right).keyring.set_certificate(trust_test::certify_router(2, prefixes));

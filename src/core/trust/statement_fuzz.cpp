@@ -21,7 +21,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   router.store.add_statement(input);
   if (const auto introduction = decode_message<Introduction>(input)) {
     router.keyring.receive_revocation({}, 1, introduction->revocation_list);
-    router.keyring.introduce_in_challenge(router.keyring.admit_certificate({}, 1, *introduction));
+    const Admission sender = router.keyring.admit_certificate({}, 1, *introduction);
+    if (router.keyring.introduce_in_challenge(sender).refusal != sender.fault) std::abort();
     if (router.keyring.open_hello_key({.sealing_key = {1}}, *introduction)) std::abort();
   }
   if (const auto update = decode_message<TrustUpdate>(input)) {

@@ -106,6 +106,7 @@ void TrustStore::record_change() {
 
 std::vector<Statement> TrustStore::list_statements() const {
   std::vector<Statement> statements;
+  statements.reserve(statements_.size());
   for (const auto& [id, statement] : statements_) statements.push_back(statement);
   return statements;
 }

@@ -50,6 +50,7 @@ TEST(Statement, ADefaultPrefixAllowsOnlyItself) {
 TEST(Authority, RefusesAnInvalidKeyAndTooManyPrefixes) {
   EXPECT_FALSE(get_authority().sign_certificate({}));
   std::vector<Ipv6Prefix> prefixes;
+  prefixes.reserve(kMaxCertifiedPrefixCount);
   for (std::uint8_t index = 0; index < kMaxCertifiedPrefixCount; ++index)
     prefixes.push_back({{0x20, index}, 32});
   EXPECT_FALSE(certify_router(1, prefixes).empty());
