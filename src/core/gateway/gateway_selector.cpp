@@ -27,7 +27,7 @@ constexpr int kProbeBackoffDivisor = 8;
 constexpr int kSpreadDivisor = 4;
 constexpr int kRetryDivisor = 20;
 /// The first probes of a standby gateway cost a key agreement each, so they are spread this much further.
-constexpr int kFirstStandbyFactor = 24;
+constexpr int kFirstStandbyFactor = 12;
 /// They also wait for about this long per other client, so that they follow a burst of new sessions.
 constexpr Duration kFirstStandbySpacing = 500ms;
 /// The nearest alternatives are in every search, and the others take turns.
