@@ -381,6 +381,15 @@ void Directory::poll_clone_searches() {
   }
 }
 
+void Directory::defer_stored_correspondents() {
+  constexpr int kBatchSize = 64;
+  auto& changes = endpoint_.output.correspondents;
+  if (!recovery_.is_waiting() && unstored_correspondents_.empty()) return;
+  for (const auto& [prefix, locator] : std::exchange(changes, {})) unstored_correspondents_[prefix] = locator;
+  for (int count = 0; count < kBatchSize && can_store_correspondents(); ++count)
+    changes.insert(unstored_correspondents_.extract(unstored_correspondents_.begin()));
+}
+
 DirectoryOutput Directory::poll() {
   for (LookupForwarder::Arrival& arrival : forwarder_.take_datagrams())
     handle_relayed_copy(std::move(arrival));
@@ -415,11 +424,12 @@ DirectoryOutput Directory::poll() {
   for (RelayedDatagram& datagram : std::exchange(endpoint_.relayed_copies, {}))
     forwarder_.send_datagram(std::move(datagram));
   forwarder_.poll();
+  defer_stored_correspondents();
   return std::exchange(endpoint_.output, {});
 }
 
 Instant Directory::get_next_deadline() const {
-  if (forwarder_.is_ready()) return context_.now;
+  if (forwarder_.is_ready() || can_store_correspondents()) return context_.now;
   return std::min({next_placement_, next_republication_, first_clone_search_,
                    clone_search_timer_.get_next_deadline(), resolver_.get_next_deadline(),
                    move_notifier_.get_next_deadline(), publisher_.get_next_deadline(),

@@ -92,6 +92,12 @@ class Directory {
   /// Spreads the searches of `node_count` nodes that start or merge together.
   void schedule_clone_search(std::int64_t node_count);
   void poll_clone_searches();
+  /// Storing a correspondent is a quarter of its cost, so a node that has announced its reboot answers all
+  /// first.
+  void defer_stored_correspondents();
+  [[nodiscard]] bool can_store_correspondents() const {
+    return !unstored_correspondents_.empty() && !recovery_.is_waiting();
+  }
   [[nodiscard]] std::int64_t get_network_node_count() const;
   void replace_key(const LocatorRecord& clone_record);
   void set_key(const NodeKey& key);
@@ -110,6 +116,8 @@ class Directory {
   CloneSearchTimer clone_search_timer_{context_};
   CorrespondentRecovery recovery_{context_, resolver_, move_notifier_, clone_detector_};
   RebootAnnouncer announcer_{endpoint_, resolver_};
+  /// Those of DirectoryOutput::correspondents that wait for defer_stored_correspondents.
+  std::map<Ipv6Prefix, std::optional<Ipv6Address>> unstored_correspondents_;
   bool is_key_stored_;
   bool is_key_origin_confirmed_ = false;
   /// The next poll publishes without waiting for the routes to settle.

@@ -167,7 +167,7 @@ inline constexpr Duration kRecoveryUpdateDelay = 1s;
 /// A later search of a node for its own address is only one for clones.
 inline constexpr Duration kMaxRecoveryUptime = 5min;
 /// Between the first queries of two recovered correspondents, so that thousands do not overflow a queue.
-inline constexpr Duration kRecoverySpacing = 450us;
+inline constexpr Duration kRecoverySpacing = 420us;
 /// A node with this many correspondents announces its reboot to the whole mesh.
 inline constexpr std::uint32_t kMinBusyCorrespondentCount = 256;
 /// One in this many receivers of such a notice reports the former locator as that of a possible clone.

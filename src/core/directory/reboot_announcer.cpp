@@ -26,7 +26,7 @@ void RebootAnnouncer::observe_routes(const RouteScope& global_routes) {
 
 bool RebootAnnouncer::update_stored_count() {
   const auto count = static_cast<std::uint32_t>(resolver_.get_correspondent_count());
-  const bool has_grown = count >= kMinBusyCorrespondentCount && 4 * count > 5 * stored_count_;
+  const bool has_grown = count >= kMinBusyCorrespondentCount && 7 * count > 8 * stored_count_;
   // After a start, the correspondents have yet to return.
   const bool has_shrunk = 3 * count < 2 * stored_count_ && endpoint_.context.now >= recovery_end_;
   if (has_grown || has_shrunk) stored_count_ = count >= kMinBusyCorrespondentCount ? count : 0;

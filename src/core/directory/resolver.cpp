@@ -243,7 +243,7 @@ void Resolver::handle_reboot(const RebootNotice& notice) {
   entry.lookup->is_hint_current = true;
   const auto count = std::clamp<std::uint32_t>(notice.correspondent_count, 1, kMaxCorrespondents);
   entry.lookup->attempt_count = 0;
-  entry.lookup->answer_delay = kRecoverySpacing * count / 4;
+  entry.lookup->answer_delay = kRecoverySpacing * count / 3;
   postpone_lookup(entry,
                   context_.now + kRecoverySpacing * static_cast<int>(context_.random.draw_below(count)));
 }
