@@ -10,6 +10,7 @@ constexpr std::size_t kTargetBatchSize = 500;
 constexpr std::size_t kMaxItemsPerLink = 1024;
 /// For all links. The same limit applies to the received items that wait for a poll.
 constexpr std::size_t kMaxItemCount = 2048;
+constexpr std::size_t kMaxUnroutedCount = 64;
 /// Counted from the latest attempt. An answer is still accepted after the timeout of its lookup.
 constexpr Duration kMaxSearchAge = 10s;
 /// A search that has waited this long competes with others for its link.
@@ -113,6 +114,8 @@ void LookupForwarder::send_datagram(RelayedDatagram datagram, Incarnation sender
   const bool has_next_hop = receiver != sender && datagram.hop_count++ != kMaxPathLength;
   if (datagram.is_only_copy && (!has_next_hop || !accepts_batches(*neighbor))) {
     endpoint_.send_datagram(datagram.locator, datagram.message);
+    if (!neighbor && unrouted_.size() < kMaxUnroutedCount)
+      unrouted_.emplace_back(Arrival{std::move(datagram), sender}, context_.now + kLookupTimeout);
     return;
   }
   if (!has_next_hop) return;
@@ -222,6 +225,14 @@ void LookupForwarder::send_batch(NeighborId neighbor, const LookupBatch& batch, 
 
 void LookupForwarder::poll() {
   entering_searches_.clear();
+  for (auto& [arrival, expiry] : std::exchange(unrouted_, {})) {
+    if (expiry <= context_.now) continue;
+    if (find_next_hop(arrival.datagram.locator)) {
+      send_datagram(std::move(arrival.datagram), arrival.sender);
+    } else {
+      unrouted_.emplace_back(std::move(arrival), expiry);
+    }
+  }
   for (auto& [key, search] : std::exchange(background_searches_, {})) {
     if (const std::optional<NeighborId> neighbor = relay_.find_neighbor(key.first))
       send_batch(*neighbor, {.searches = {std::move(search)}}, false);

@@ -85,6 +85,8 @@ class LookupForwarder {
   std::map<NeighborId, LinkState> link_states_;
   std::deque<Search> own_searches_;
   std::vector<Arrival> arrivals_;
+  /// The only copies that wait for a route, and their expiry. A search can arrive before the route back.
+  std::vector<std::pair<Arrival, Instant>> unrouted_;
   RetryFilter attempt_filter_;
   /// The same for each network that a search lists.
   RetryFilter network_filter_;

@@ -21,7 +21,10 @@ Search make_search(StableId requester, std::uint64_t nonce, std::uint8_t attempt
 
 class LookupForwarderTest : public testing::Test, public TestForwarder {
  protected:
-  LookupForwarderTest() { groups.set_summary(neighbor, {.accepts_lookup_batches = true}); }
+  explicit LookupForwarderTest(std::size_t neighbor_count = 1) : TestForwarder(neighbor_count) {
+    for (const NeighborStatus& status : links.get_neighbors())
+      groups.set_summary(status.id, {.accepts_lookup_batches = true});
+  }
 
   void set_low_rate() {
     network.left.conditions = network.right.conditions = {.delay = 25ms, .rate_kbit = 256};
@@ -148,6 +151,20 @@ TEST_F(LookupForwarderTest, LeafRelaysAnAnswerWithoutARoute) {
   RelayedDatagram answer = make_answer(1);
   answer.locator = Prefix{kNetwork + 1}.to_ipv6().address;
   forwarder.send_datagram(answer);
+  EXPECT_EQ(take_envelopes(1s).size(), 1U);
+}
+
+struct RelayForwarderTest : LookupForwarderTest {
+  RelayForwarderTest() : LookupForwarderTest(2) {}
+};
+
+TEST_F(RelayForwarderTest, AnswerWaitsForTheRouteToItsRequester) {
+  RelayedDatagram answer = make_answer(1);
+  answer.locator = Prefix{kNetwork + 1}.to_ipv6().address;
+  forwarder.send_datagram(answer);
+  EXPECT_TRUE(take_envelopes(1s).empty());
+  advertise_network(kNetwork + 1);
+  make_answer(1);
   EXPECT_EQ(take_envelopes(1s).size(), 1U);
 }
 

@@ -1,4 +1,4 @@
-// For tests: the LookupForwarder of a node with one neighbor, and what that neighbor receives.
+// For tests: the LookupForwarder of one node, and what its neighbors receive.
 #pragma once
 
 #include "directory/lookup_forwarder.hpp"
@@ -7,7 +7,9 @@
 namespace vento {
 
 struct TestForwarder : TestLayers {
-  TestForwarder() { relay.add_neighbor(neighbor); }
+  explicit TestForwarder(std::size_t neighbor_count = 1) : TestLayers(neighbor_count) {
+    relay.add_neighbor(neighbor);
+  }
 
   /// Runs the forwarder and the link for `duration`, and returns the envelopes that have arrived.
   std::vector<Envelope> take_envelopes(Duration duration) {
@@ -17,8 +19,10 @@ struct TestForwarder : TestLayers {
       context.now += 5ms;
     }
     std::vector<Envelope> envelopes;
-    for (const Bytes& message : std::exchange(network.right.messages[Priority::kDirectory], {}))
-      envelopes.push_back(decode_message<Envelope>(message).value_or(Envelope{}));
+    for (auto& host : network.hosts) {
+      for (const Bytes& message : std::exchange(host.messages[Priority::kDirectory], {}))
+        envelopes.push_back(decode_message<Envelope>(message).value_or(Envelope{}));
+    }
     return envelopes;
   }
 
