@@ -29,6 +29,7 @@ inline constexpr std::size_t kMaxRecordsPerOwner = 6;
 
 // Lookups.
 inline constexpr Duration kLookupTimeout = 3s;
+/// A failed lookup is also cached for this long.
 inline constexpr Duration kLookupRetryInterval = 250ms;
 /// A search grows with the number of networks. With many, its repetitions are this far apart per network.
 inline constexpr Duration kSearchIntervalPerNetwork = 50ms;
@@ -55,20 +56,17 @@ inline constexpr int kMaxTaggedAnswerCount = 4;
 inline constexpr RateLimiter kRepeatedSignatureRate{100ms, 8};
 /// The searches of a confirmation are Query::is_confirmation before this attempt.
 inline constexpr int kConfirmationAttemptCount = 3;
-inline constexpr Duration kNegativeCacheLifetime = 250ms;
 /// Until this time after a first lookup, its repetitions keep its nonce, so an answer may arrive after the
 /// timeout.
 inline constexpr Duration kNonceLifetime = 30s;
-/// A record that is in use is confirmed with its owner at this interval.
+/// A record that is in use is confirmed with its owner at this interval. In the last such interval of its
+/// entry, the owner is queried at kLookupRetryInterval, so that a lossy path keeps the route.
 inline constexpr Duration kConfirmInterval = 30s;
 /// The first confirmation finds an owner that lost power before it had published the requester.
 inline constexpr Duration kFirstConfirmInterval = 5s;
 /// On a slow path the interval is this multiple of the retry timeout, up to the maximum.
 inline constexpr int kConfirmTimeoutCount = 30;
 inline constexpr Duration kMaxConfirmInterval = 60s;
-/// In this last period of an entry with a route, its owner is queried at kLookupRetryInterval, so that a
-/// lossy path keeps the route.
-inline constexpr Duration kFinalConfirmPeriod = 30s;
 /// While packets to a locator find no route, its owner is queried at about this interval.
 inline constexpr Duration kUnreachableQueryInterval = 3s;
 /// From a change of this node's routes until it compares them with the locators of its correspondents.
@@ -158,8 +156,6 @@ inline constexpr std::size_t kMaxCorrespondentsPerDatagram = 32;
 inline constexpr Duration kNewCorrespondentDelay = 1s;
 inline constexpr Duration kMovedCorrespondentDelay = 30s;
 inline constexpr std::size_t kMaxCachedRequesters = 1024;
-/// Exceeds the longest interval between two searches for an owner that does not answer.
-inline constexpr Duration kRequesterLifetime = 60s;
 /// A node recovers correspondents for this long after its first locator. By then their entries have expired.
 inline constexpr Duration kRecoveryPeriod = kCorrespondentLifetime + kMaxConfirmInterval;
 /// A recovered correspondent gets updates after this time, until it acknowledges the new incarnation.

@@ -88,7 +88,7 @@ TEST_F(ReplicaStoreTest, OwnerGetsTheLatestRequestersThatSearchedForItRepeatedly
   ASSERT_EQ(requesters.size(), kMaxCachedRequesters);
   EXPECT_EQ(requesters.front().id, 2U);
   EXPECT_EQ(requesters.back().id, 5U);
-  context.now += kRequesterLifetime;
+  context.now += kMaxConfirmInterval;
   store.handle_publication(make_publication(2));
   EXPECT_TRUE(take_sent_correspondents().empty());
 }

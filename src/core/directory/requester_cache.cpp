@@ -8,7 +8,7 @@ void RequesterCache::record_query(Instant now, const Query& query) {
     return entry.expiry <= now || (entry.target == query.target && entry.requester.id == query.requester);
   });
   if (entries_.size() >= kMaxCachedRequesters) entries_.pop_front();
-  entries_.push_back({query.target, {query.requester, query.requester_locator}, now + kRequesterLifetime});
+  entries_.push_back({query.target, {query.requester, query.requester_locator}, now + kMaxConfirmInterval});
 }
 
 std::vector<Correspondent> RequesterCache::list_requesters(Instant now, StableId target) const {

@@ -789,7 +789,7 @@ void Resolver::cancel_attempt(Entry& entry) {
 
 void Resolver::send_final_confirmation(StableId id, Entry& entry) {
   const Duration interval = std::max(kLookupRetryInterval, to_retry_timeout(entry.round_trip));
-  const Instant due_time = std::max({entry.expiry - kFinalConfirmPeriod, entry.query_time + interval,
+  const Instant due_time = std::max({entry.expiry - kConfirmInterval, entry.query_time + interval,
                                      confirmation_limiter_.get_next_token_time()});
   if (!entry.locator || !is_routed(id) || !has_reached(entry, due_time)) return;
   confirmation_limiter_.take_token(context_.now);
@@ -806,7 +806,7 @@ void Resolver::fail_lookup(Entry& entry) {
   end_lookup(entry);
   entry.next_confirmation = context_.now + entry.failure_backoff.take_interval();
   if (!entry.locator) {
-    entry.next_confirmation = context_.now + kNegativeCacheLifetime;
+    entry.next_confirmation = context_.now + kLookupRetryInterval;
     entry.expiry = std::max(context_.now + kNonceLifetime, entry.claim_expiry);
   }
   for (const BufferedPacket& packet : take_packets(entry)) reject_packet(packet.content);

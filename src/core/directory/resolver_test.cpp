@@ -649,10 +649,10 @@ TEST_F(ResolverTest, UpdateAfterAMergeWaitsForAQueueThatHasGrown) {
 TEST_F(ResolverTest, LateAnswerCountsWithinTheNonceLifetime) {
   const LocatorRecord expired_answer = client.request_answer(server);
   client.poll(kNonceLifetime);
-  client.poll(kNegativeCacheLifetime);
+  client.poll(kLookupRetryInterval);
   const LocatorRecord late_answer = client.request_answer(server);
   client.poll(kLookupTimeout);
-  client.poll(kNegativeCacheLifetime);
+  client.poll(kLookupRetryInterval);
   client.resolver.handle_answer(expired_answer);
   EXPECT_EQ(client.resolver.resolve_id(server.id).state, State::kPending);
   client.resolver.handle_answer(late_answer);
