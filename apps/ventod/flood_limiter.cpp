@@ -5,10 +5,14 @@
 namespace vento {
 namespace {
 
-/// Sampling starts with this many useless packets within kFloodStartWindow, and reduces them to this many
-/// within kFloodWindow, which takes 2% of a router's CPU.
-constexpr int kFloodPacketCount = 256;
-constexpr Duration kFloodStartWindow = 125ms;
+/// Sampling starts at this many useless packets a second.
+constexpr int kMinFloodRate = 2048;
+/// The daemon is slow if it reads packets this late. It then decides after fewer of them, but sampling
+/// starts only after more than the stations of a sector send at once.
+constexpr Duration kSlowReadDelay = 250ms;
+constexpr int kMinStartCount = 64;
+constexpr int kMinSampleCount = 16;
+constexpr int kReadCountPerSample = 4;
 constexpr Duration kFloodWindow = 1s;
 constexpr int kMinUselessPerUseful = 9;
 constexpr std::uint32_t kRecoveryStep = 4;
@@ -29,19 +33,29 @@ bool FloodLimiter::record_packet(Instant now, Instant arrival_time, PacketClass 
   if (entry == meters_.end() || arrival_time < entry->second.start_time) return false;
   Meter& meter = entry->second;
   ++(is_useful ? meter.useful_count : meter.useless_count);
-  if (meter.useless_count < kFloodPacketCount) return false;
-  const Duration window = meter.ratio == 1 ? kFloodStartWindow : kFloodWindow;
-  const bool is_flooded = meter.is_mostly_useless() && arrival_time < meter.start_time + window;
+  const bool is_slow = now - arrival_time >= kSlowReadDelay;
+  const int min_count = meter.ratio == 1 ? kMinStartCount : kMinSampleCount;
+  if (meter.useless_count < (is_slow ? min_count : meter.max_sample_count)) return false;
+  const auto get_rate = [&meter](Instant end_time) {
+    return kFloodWindow * meter.useless_count / std::max<Duration>(end_time - meter.start_time, 1us);
+  };
+  const auto max_sample_count = static_cast<int>(
+      std::clamp<std::int64_t>(is_slow ? get_rate(now) / kReadCountPerSample : kMaxSampleCount,
+                               kMinSampleCount, meter.max_sample_count));
+  const std::int64_t arrival_rate = get_rate(arrival_time);
+  const bool is_flooded =
+      meter.is_mostly_useless() && arrival_rate > (meter.ratio == 1 ? kMinFloodRate : max_sample_count);
   if (!is_flooded || meter.ratio == kMaxRatio ||
       (meter.ratio == 1 && sampled_class_count_ == kMaxSampledClassCount)) {
-    meter = {.start_time = arrival_time, .ratio = meter.ratio};
+    meter = {.start_time = arrival_time, .ratio = meter.ratio, .max_sample_count = meter.max_sample_count};
     return false;
   }
   sampled_class_count_ += meter.ratio == 1 ? 1 : 0;
   // One step must suffice, since a slow daemon takes seconds to read the packets that precede the next.
-  const std::int64_t excess = kFloodWindow / std::max<Duration>(arrival_time - meter.start_time, 1ms);
-  const std::uint32_t step = 2 * std::bit_ceil(static_cast<std::uint32_t>(excess));
-  meter = {.start_time = now, .ratio = std::min(meter.ratio * step, kMaxRatio)};
+  const std::uint64_t step = 2 * std::bit_ceil(static_cast<std::uint64_t>(arrival_rate / max_sample_count));
+  meter = {.start_time = now,
+           .ratio = static_cast<std::uint32_t>(std::min<std::uint64_t>(meter.ratio * step, kMaxRatio)),
+           .max_sample_count = max_sample_count};
   return true;
 }
 
@@ -51,15 +65,15 @@ bool FloodLimiter::poll(Instant input_time) {
     Meter& meter = entry->second;
     if (input_time >= meter.start_time + kFloodWindow) {
       // The sample is at most half a flood after the step.
-      const bool is_small = meter.useless_count * 2 * int{kRecoveryStep} < kFloodPacketCount;
+      const bool is_small = meter.useless_count * 2 * int{kRecoveryStep} < meter.max_sample_count;
       // A flood may only have paused.
-      const std::uint32_t step = !meter.is_mostly_useless() ? kRecoveryStep * kRecoveryStep
-                                 : is_small                 ? kRecoveryStep
-                                                            : 1;
+      const std::uint32_t step = meter.useless_count <= meter.useful_count ? kRecoveryStep * kRecoveryStep
+                                 : is_small                                ? kRecoveryStep
+                                                                           : 1;
       const std::uint32_t ratio = std::max(meter.ratio / step, 1U);
       has_changed |= ratio != meter.ratio;
       sampled_class_count_ -= meter.ratio > 1 && ratio == 1 ? 1 : 0;
-      meter = {.start_time = input_time, .ratio = ratio};
+      meter = {.start_time = input_time, .ratio = ratio, .max_sample_count = meter.max_sample_count};
       if (ratio == 1) {
         entry = meters_.erase(entry);
         continue;

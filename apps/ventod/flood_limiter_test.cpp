@@ -46,7 +46,27 @@ TEST_F(FloodLimiterTest, DeliversFewUselessPacketsAndMostlyUsefulOnes) {
 TEST_F(FloodLimiterTest, BacklogFromBeforeAChangeDoesNotCount) {
   for (int index = 0; index < 5000; ++index)
     limiter.record_packet(now + 10s, now + 100us * index, kHellos, false);
-  EXPECT_EQ(get_ratio(), 128U);
+  // One step leaves at most 8 of the 10,000 packets a second.
+  EXPECT_EQ(get_ratio(), 2048U);
+}
+
+TEST_F(FloodLimiterTest, ASlowReaderGetsASampleThatItCanRead) {
+  int read_count = 0;
+  for (const Instant start = now; get_ratio() == 1; ++read_count)
+    limiter.record_packet(now += 20ms, start + 20us * read_count, kHellos, false);
+  EXPECT_EQ(read_count, 64);
+  EXPECT_LE(offer_packets(50'000, 0), 3 * 16);
+  offer_packets(1, 100);
+  offer_packets(1, 100);
+  EXPECT_EQ(get_ratio(), 1U);
+}
+
+TEST_F(FloodLimiterTest, ASlowReaderGetsAllAnswersOfASector) {
+  for (int round = 0; round < 10; ++round, now += 100ms) {
+    for (int station = 0; station < 50; ++station)
+      limiter.record_packet(now + 1s, now + 100us * station, kHellos, false);
+  }
+  EXPECT_EQ(get_ratio(), 1U);
 }
 
 }  // namespace
