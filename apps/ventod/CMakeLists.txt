@@ -1,4 +1,4 @@
-vento_add_module(daemon vento_config vento_control vento_device vento_dns vento_gateway vento_kernel vento_node vento_state vento_tunnel)
+vento_add_module(daemon vento_config vento_control vento_device vento_dns vento_gateway vento_kernel vento_links vento_node vento_state vento_tunnel)
 target_compile_definitions(vento_daemon PUBLIC VENTO_VERSION="${PROJECT_VERSION}")
 
 add_executable(ventod main.cpp)
@@ -20,7 +20,7 @@ endif()
 # Resident memory is mostly mapped code. These modules wait for the kernel, or do little outside moves and committees.
 if(NOT VENTO_SANITIZE AND NOT CMAKE_CROSSCOMPILING)
   cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL set_property
-    TARGET vento_config vento_control vento_daemon vento_device vento_gateway vento_sessions vento_kernel vento_os vento_state
+    TARGET vento_config vento_control vento_daemon vento_device vento_gateway vento_sessions vento_kernel vento_links vento_log vento_os vento_state
       vento_dns vento_names vento_topology
       vento_directory vento_tunnel vento_consensus vento_coordinator vento_placement vento_migration vento_node
     APPEND PROPERTY COMPILE_OPTIONS $<$<CONFIG:Release>:-Os>)

@@ -238,12 +238,12 @@ void Daemon::run_until_stopped() {
 bool Daemon::try_poll_links() {
   const Instant now = read_clock();
   if (now >= std::min(full_poll_time_, tunnel_guard_.get_next_deadline())) return false;
-  stall_prober_.receive_answers(now);
+  probers_.get_stall_prober().receive_answers(now);
   packets_.clear();
   if (!node_.try_poll_links(now, packets_)) return false;
   kernel_.get_neighbor_cache().apply_changes(now, node_.get_link_layer().take_neighbor_entry_changes());
   link_driver_.send_packets(packets_);
-  stall_prober_.send_probes(now);
+  probers_.get_stall_prober().send_probes(now);
   return true;
 }
 
@@ -252,9 +252,9 @@ void Daemon::poll_components() {
   tunnel_guard_.poll(read_clock());
   link_driver_.poll(read_clock(), event_loop_.get_earliest_event_time());
   radio_driver_.poll(read_clock());
-  poll_probers();
+  probers_.poll();
   gateway_driver_.poll_firewall(read_clock());
-  stall_prober_.receive_answers(read_clock());
+  probers_.get_stall_prober().receive_answers(read_clock());
   tunnel_driver_.poll(read_clock());
   no_route_notifier_.poll(read_clock(), tunnel_driver_.get_table().get_tunnel_index(),
                           gateway_driver_.get_session_driver().list_gateway_routes());
@@ -270,19 +270,6 @@ void Daemon::poll_components() {
   poll_state_store(now);
   host_deadline_ = get_host_deadline();
   full_poll_time_ = std::min(host_deadline_, now + kMaxFullPollInterval);
-}
-
-void Daemon::poll_probers() {
-  LinkLayer& link_layer = node_.get_link_layer();
-  for (const PeerAddress& peer : link_layer.take_changed_neighbors()) {
-    const std::optional<NeighborStatus> neighbor = link_layer.find_neighbor_status(peer);
-    mtu_prober_.update_neighbor(read_clock(), peer, neighbor);
-    best_effort_prober_.update_neighbor(peer, neighbor);
-    if (neighbor) radio_driver_.update_neighbor(read_clock(), neighbor->info);
-  }
-  const Instant now = read_clock();
-  mtu_prober_.poll(now);
-  best_effort_prober_.poll(now);
 }
 
 void Daemon::poll_state_store(Instant now) {
@@ -322,7 +309,7 @@ void Daemon::apply_output(Output output) {
   node_.set_pending_activations(locator_table.get_pending_activations());
   node_.set_pending_removals(locator_table.get_pending_removals());
   link_driver_.send_packets(output.packets);
-  stall_prober_.send_probes(read_clock());
+  probers_.get_stall_prober().send_probes(read_clock());
   gateway_driver_.apply_output(output.directory);
   tunnel_driver_.apply_output(output.directory);
   if (output.directory.new_node_key) state_store_.set_node_key(read_clock(), *output.directory.new_node_key);
@@ -372,8 +359,8 @@ Instant Daemon::get_host_deadline() const {
                    radio_driver_.get_next_deadline(), tunnel_driver_.get_next_deadline(),
                    gateway_driver_.get_next_deadline(), state_store_.get_next_deadline(),
                    membership_driver_.get_next_deadline(), service_notifier_.get_next_deadline(),
-                   mtu_prober_.get_next_deadline(), best_effort_prober_.get_next_deadline(),
-                   dns_server_.get_next_deadline(), next_expiry_log_time_, shutdown_deadline_});
+                   probers_.get_next_deadline(), dns_server_.get_next_deadline(), next_expiry_log_time_,
+                   shutdown_deadline_});
 }
 
 }  // namespace vento

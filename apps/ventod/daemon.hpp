@@ -1,17 +1,15 @@
 // The Linux host of the protocol core: it owns the components and runs the event loop.
 #pragma once
 
-#include "best_effort_prober.hpp"
 #include "config/command_line.hpp"
 #include "control/control_server.hpp"
 #include "dns/dns_server.hpp"
 #include "host_monitor.hpp"
+#include "links/neighbor_probers.hpp"
 #include "membership_driver.hpp"
-#include "mtu_prober.hpp"
 #include "name_conflict_table.hpp"
 #include "os/service_notifier.hpp"
 #include "reports.hpp"
-#include "stall_prober.hpp"
 #include "tunnel/no_route_notifier.hpp"
 
 namespace vento {
@@ -39,7 +37,6 @@ class Daemon {
   /// Returns false if more than the link layer has work.
   bool try_poll_links();
   void poll_components();
-  void poll_probers();
   void apply_output(Output output);
   /// Logs the identities of the core, and the groups of each locator that the kernel is about to expire.
   void log_identities(Instant now, bool keeps_previous);
@@ -68,9 +65,8 @@ class Daemon {
   TunnelGuard tunnel_guard_{node_.get_link_layer(), kernel_, event_loop_, logger_};
   LinkDriver link_driver_;
   RadioDriver radio_driver_{node_.get_link_layer(), kernel_, event_loop_, logger_};
-  StallProber stall_prober_{node_.get_link_layer()};
-  BestEffortProber best_effort_prober_{node_.get_link_layer(), link_driver_};
-  MtuProber mtu_prober_{node_.get_link_layer(), kernel_, event_loop_, logger_};
+  NeighborProbers probers_{
+      node_.get_link_layer(), link_driver_, radio_driver_, kernel_, event_loop_, logger_};
   TunnelDriver tunnel_driver_{node_.get_directory(), config_, kernel_, event_loop_, logger_};
   NoRouteNotifier no_route_notifier_{tunnel_driver_.get_fragmenter(), event_loop_,
                                      std::bind_front(&TunnelDriver::reinstall_route, &tunnel_driver_),

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "control/json.hpp"
-#include "logger.hpp"
+#include "log/logger.hpp"
 #include "node/node.hpp"
 #include "node/trust_service.hpp"
 #include "state/state_store.hpp"

@@ -3,11 +3,11 @@
 
 #include "gateway_driver.hpp"
 #include "kernel/kernel.hpp"
-#include "link_driver.hpp"
+#include "links/link_driver.hpp"
+#include "links/radio_driver.hpp"
 #include "membership_driver.hpp"
 #include "names/name_service.hpp"
 #include "node/node.hpp"
-#include "radio_driver.hpp"
 #include "state/state_store.hpp"
 #include "tunnel_driver.hpp"
 

@@ -8,7 +8,7 @@
 #include "config/config.hpp"
 #include "directory/directory.hpp"
 #include "kernel/kernel.hpp"
-#include "logger.hpp"
+#include "log/logger.hpp"
 #include "os/datagram_socket.hpp"
 #include "tunnel/ingress_filter.hpp"
 #include "tunnel/lan_table.hpp"

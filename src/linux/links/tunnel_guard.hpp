@@ -11,7 +11,7 @@
 
 #include "kernel/kernel.hpp"
 #include "link/link_layer.hpp"
-#include "logger.hpp"
+#include "log/logger.hpp"
 #include "os/event_loop.hpp"
 #include "os/sockets.hpp"
 #include "tunnel/local_traffic_meter.hpp"

@@ -2,13 +2,13 @@
 #pragma once
 
 #include "config/config.hpp"
-#include "flood_limiter.hpp"
 #include "kernel/interface_table.hpp"
 #include "link/link_layer.hpp"
-#include "logger.hpp"
+#include "links/flood_limiter.hpp"
+#include "links/tunnel_guard.hpp"
+#include "log/logger.hpp"
 #include "os/link_socket.hpp"
 #include "os/procfs.hpp"
-#include "tunnel_guard.hpp"
 
 namespace vento {
 

@@ -1,4 +1,4 @@
-#include "flood_limiter.hpp"
+#include "links/flood_limiter.hpp"
 
 #include <bit>
 

@@ -1,4 +1,4 @@
-#include "logger.hpp"
+#include "log/logger.hpp"
 
 #include <fmt/format.h>
 

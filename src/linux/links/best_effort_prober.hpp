@@ -12,46 +12,24 @@
 #include <map>
 
 #include "link/link_layer.hpp"
-#include "link_driver.hpp"
-#include "os/datagram_socket.hpp"
+#include "links/echo_socket.hpp"
+#include "links/link_driver.hpp"
+#include "links/neighbor_table.hpp"
 
 namespace vento {
 
 class BestEffortProber {
  public:
-  BestEffortProber(LinkLayer& link_layer, LinkDriver& link_driver);
+  BestEffortProber(LinkLayer& link_layer, LinkDriver& link_driver, NeighborTable& table, EchoSocket& socket);
 
-  /// Call for each result of LinkLayer::take_changed_neighbors. `neighbor` has no value if it is down.
-  void update_neighbor(const PeerAddress& peer, const std::optional<NeighborStatus>& neighbor);
+  /// Call after the table has gained the neighbor, or its adjacency has changed.
+  void update_neighbor(const NeighborStatus& neighbor);
+  void handle_reply(Instant now, const KernelAnswer& reply);
   void poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const { return is_awaiting_reply_ ? poll_at_ : kNever; }
 
  private:
-  struct Link {
-    Instant established_at;
-    Instant probed_at{};
-    /// The time of the latest reply to a request without priority, and its round trip.
-    Instant answered_at{};
-    Duration round_trip_time{};
-    /// When the first request after `answered_at` was sent.
-    Instant unanswered_since{};
-    /// Both count from `answered_at`.
-    int request_count = 0;
-    int priority_reply_count = 0;
-    /// Those of the interface at the latest poll.
-    std::optional<InterfaceCounters> counters{};
-    /// The bytes that the interface has received and transmitted after `unanswered_since`.
-    std::int64_t received_size = 0;
-    std::int64_t transmitted_size = 0;
-    /// NeighborStatus::rate at the latest poll, and when it was last less than half of the previous value.
-    std::int64_t rate = 0;
-    Instant rate_reduced_at{};
-    /// The time to drain what the interface has sent above that rate, which a bridged radio has to queue, and
-    /// its maximum around `unanswered_since`.
-    Duration backlog{};
-    Duration max_backlog{};
-    bool is_defective = false;
-  };
+  using Link = BestEffortState;
 
   /// The sums over the links of one interface.
   struct Segment {
@@ -66,14 +44,16 @@ class BestEffortProber {
   };
   using SegmentMap = std::map<InterfaceIndex, Segment>;
 
-  [[nodiscard]] SegmentMap summarize_segments() const;
+  Link& get_link(const NeighborStatus& neighbor) {
+    return *table_.get_neighbor(neighbor.get_peer_address()).best_effort;
+  }
+  SegmentMap summarize_segments(const std::vector<NeighborStatus>& neighbors);
   /// Returns how long a working queue may hold a request or its reply, given the traffic of the interface.
   [[nodiscard]] static Duration compute_drain_time(Instant now, const NeighborStatus& neighbor,
                                                    const Link& link);
   [[nodiscard]] static bool has_defect(Instant now, const NeighborStatus& neighbor, const Link& link,
                                        const Segment& segment);
   void update_traffic(Instant now, const std::vector<NeighborStatus>& neighbors);
-  void receive_replies(Instant now);
   /// Updates the defect of the link, and repeats an unanswered request if that is due.
   void poll_link(Instant now, const NeighborStatus& neighbor, Link& link, const Segment& segment);
   /// Probes the least recently probed neighbor of each interface that is due.
@@ -82,14 +62,10 @@ class BestEffortProber {
 
   LinkLayer& link_layer_;
   LinkDriver& link_driver_;
-  /// It receives the replies to the requests of both sockets.
-  DatagramSocket socket_;
-  DatagramSocket priority_socket_;
+  NeighborTable& table_;
+  EchoSocket& socket_;
   /// The ICMPv6 identifier of the requests without priority. The others have the next one.
   std::uint16_t identifier_;
-  /// Without the leaves of this hub.
-  std::map<PeerAddress, Link> links_;
-  std::map<InterfaceIndex, Instant> interface_probe_times_;
   Instant polled_at_{};
   Instant poll_at_{};
   bool is_awaiting_reply_ = false;

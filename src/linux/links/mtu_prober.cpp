@@ -1,4 +1,4 @@
-#include "mtu_prober.hpp"
+#include "links/mtu_prober.hpp"
 
 #include <fmt/format.h>
 #include <netinet/icmp6.h>
@@ -8,7 +8,6 @@
 #include <algorithm>
 
 #include "os/clock.hpp"
-#include "os/sockets.hpp"
 
 namespace vento {
 namespace {
@@ -45,7 +44,6 @@ constexpr std::uint32_t kMaxProbeSize = 65535;
 /// The small request and its reply, and the Ethernet headers of the large ones.
 constexpr std::uint32_t kAttemptOverhead = 152;
 constexpr std::uint32_t kMinRequestSize = sizeof(ip6_hdr) + sizeof(icmp6_hdr);
-constexpr int kMaxRepliesPerDispatch = 64;
 
 /// `size` includes the IPv6 header, which the kernel adds.
 Bytes build_echo_request(std::uint32_t token, std::uint32_t size) {
@@ -62,25 +60,24 @@ Duration compute_transmission_time(std::uint32_t byte_count, std::uint32_t rate_
 
 }  // namespace
 
-MtuProber::MtuProber(LinkLayer& link_layer, Kernel& kernel, EventLoop& event_loop, Logger& logger)
+MtuProber::MtuProber(LinkLayer& link_layer, NeighborTable& table, EchoSocket& socket, Kernel& kernel,
+                     EventLoop& event_loop, Logger& logger)
     : link_layer_(link_layer),
+      table_(table),
+      socket_(socket),
       kernel_(kernel),
       event_loop_(event_loop),
       logger_(logger),
       spacing_percent_(50 + static_cast<int>(randombytes_uniform(100))) {}
 
-void MtuProber::update_neighbor(Instant now, const PeerAddress& peer,
-                                const std::optional<NeighborStatus>& neighbor) {
-  if (neighbor) {
-    Segment& segment = segments_.try_emplace(peer.first, timers_).first->second;
-    refresh_link(now, *neighbor, segment.links[peer], segment);
-    schedule_check(peer, now);
-    expiry_times_.erase(peer);
-    return;
-  }
-  const auto segment = segments_.find(peer.first);
-  if (segment == segments_.end() || segment->second.links.erase(peer) == 0) return;
-  if (segment->second.links.empty()) segments_.erase(segment);
+void MtuProber::update_neighbor(Instant now, const NeighborStatus& neighbor) {
+  const PeerAddress peer = neighbor.get_peer_address();
+  refresh_link(now, neighbor, get_link(peer), table_.get_segment(peer.first));
+  schedule_check(peer, now);
+  expiry_times_.erase(peer);
+}
+
+void MtuProber::remove_neighbor(Instant now, const PeerAddress& peer) {
   if (kernel_.get_route_table().get_next_hop_mtu(peer) != 0)
     expiry_times_[peer] = now + kLostNeighborMtuLifetime;
   if (attempt_ && attempt_->peer == peer) stop_attempt();
@@ -88,12 +85,13 @@ void MtuProber::update_neighbor(Instant now, const PeerAddress& peer,
 
 void MtuProber::poll(Instant now) {
   if (attempt_ && now >= attempt_->deadline) {
-    receive_replies();
+    socket_.receive_answers();
     finish_attempt(now, *attempt_);
     schedule_check(attempt_->peer, now);
     stop_attempt();
   }
-  while (Segment* segment = attempt_ ? nullptr : timers_.find_expired(now)) poll_segment(now, *segment);
+  while (Segment* segment = attempt_ ? nullptr : table_.get_mtu_timers().find_expired(now))
+    poll_segment(now, *segment);
   std::erase_if(expiry_times_, [&](const auto& entry) {
     if (now >= entry.second) kernel_.get_route_table().set_next_hop_mtu(entry.first, 0);
     return now >= entry.second;
@@ -102,7 +100,7 @@ void MtuProber::poll(Instant now) {
 
 void MtuProber::schedule_check(const PeerAddress& peer, Instant time) {
   get_link(peer).check_at = time;
-  auto& timer = segments_.at(peer.first).timer;
+  auto& timer = table_.get_segment(peer.first).mtu_timer;
   timer.set_deadline(std::min(timer.get_deadline(), time));
 }
 
@@ -114,7 +112,7 @@ void MtuProber::refresh_link(Instant now, const NeighborStatus& neighbor, Link& 
   if (link.neighbor == neighbor.id && link.interface_mtu == interface_mtu) return;
   link = {neighbor.id, interface_mtu, neighbor.established_at, now};
   link.is_below_minimum = neighbor.has_defect(LinkDefect::kSmallMtu);
-  segment.probed_at = std::max(segment.probed_at, link.probed_at);
+  segment.mtu_probed_at = std::max(segment.mtu_probed_at, link.probed_at);
   // A limit from an earlier adjacency or daemon would override a smaller MTU of the interface.
   KernelRouteTable& route_table = kernel_.get_route_table();
   if (route_table.get_next_hop_mtu(peer) >= interface_mtu) route_table.set_next_hop_mtu(peer, 0);
@@ -125,7 +123,7 @@ Instant MtuProber::compute_due_time(const NeighborStatus& neighbor, const Link& 
   // Probes have no priority.
   if (neighbor.has_defect(LinkDefect::kBestEffortLoss) || neighbor.is_paced) return kNever;
   if (link.is_searching()) return link.probed_at + link.attempt_pacing_time;
-  const auto neighbor_count = static_cast<int>(segment.links.size());
+  const auto neighbor_count = static_cast<int>(segment.neighbors.size());
   // The idle traffic of a shared segment must not grow with the number of pairs.
   if (!neighbor.is_busy && !neighbor.info.is_suspect && (link.search || neighbor_count > 1)) return kNever;
   const bool has_long_round_trip = neighbor.info.round_trip_time > kSlowRoundTripTime;
@@ -141,14 +139,15 @@ Instant MtuProber::compute_due_time(const NeighborStatus& neighbor, const Link& 
   const Duration spacing =
       (neighbor_count - 1) * compute_transmission_time(link.interface_mtu, neighbor.pacing_rate_kbit);
   return std::max(link.probed_at + (link.search ? repetition_interval : first_delay),
-                  segment.probed_at + spacing * spacing_percent_ / 100);
+                  segment.mtu_probed_at + spacing * spacing_percent_ / 100);
 }
 
 void MtuProber::poll_segment(Instant now, Segment& segment) {
   std::optional<NeighborStatus> next_neighbor;
   Instant oldest_probe_time = kNever;
   Instant deadline = kNever;
-  for (auto& [peer, link] : segment.links) {
+  for (auto& [peer, entry] : segment.neighbors) {
+    Link& link = entry.mtu;
     // A link that was probed later than a due one stays due for the next poll.
     const bool is_candidate = now >= link.check_at && link.probed_at < oldest_probe_time;
     if (auto neighbor = is_candidate ? link_layer_.find_neighbor_status(peer) : std::nullopt) {
@@ -171,9 +170,9 @@ void MtuProber::poll_segment(Instant now, Segment& segment) {
     deadline = std::min(deadline, link.check_at);
   }
   // Other segments that are due go first.
-  segment.timer.set_deadline(std::max(deadline, now));
+  segment.mtu_timer.set_deadline(std::max(deadline, now));
   if (!next_neighbor) return;
-  segment.probed_at = now;
+  segment.mtu_probed_at = now;
   start_attempt(now, *next_neighbor);
 }
 
@@ -194,14 +193,12 @@ void MtuProber::start_attempt(Instant now, const NeighborStatus& neighbor) {
                            compute_transmission_time(size, neighbor.pacing_rate_kbit) +
                            (has_queue ? link_layer_.get_retransmission_timeout(neighbor.id) : 0s);
   attempt_ = {peer, neighbor, size, now + timeout, randombytes_random()};
-  socket_ = open_icmp_socket({ICMP6_ECHO_REPLY});
   // Without CAP_NET_RAW, the search is inconclusive.
-  if (!socket_.is_open()) return;
-  set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMP, 1);
+  if (!socket_.get_descriptor().is_open()) return;
   // A full queue with a limit in bytes admits only small packets, so their arrival refutes no earlier result.
   const bool is_padded = has_queue && link.has_result && link.search->is_confirming_loss();
   link_layer_.charge_host_packet(now, neighbor.id, size + (is_padded ? 2 * kMinIpv6Mtu : 0));
-  event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_replies(); });
+  event_loop_.set_watch(socket_.get_descriptor().get(), POLLIN, [this] { socket_.receive_answers(); });
   std::array requests{build_echo_request(attempt_->token, size),
                       build_echo_request(~attempt_->token, is_padded ? kMinIpv6Mtu : kMinRequestSize)};
   if (link.is_order_reversed) std::ranges::reverse(requests);
@@ -209,32 +206,25 @@ void MtuProber::start_attempt(Instant now, const NeighborStatus& neighbor) {
   link.probed_at = read_clock();
   // A failed send is a lost packet.
   for (const ByteSpan payload : requests) {
-    if (send_datagram(socket_, {peer.first, {}, peer.second, payload}, 0) == 0)
-      link_layer_.report_control_packet(peer.first);
+    if (socket_.send_request(peer, payload, false)) link_layer_.report_control_packet(peer.first);
   }
 }
 
-void MtuProber::receive_replies() {
-  for (int count = 0; attempt_ && count < kMaxRepliesPerDispatch; ++count) {
-    std::array<std::uint8_t, sizeof(icmp6_hdr)> buffer{};
-    const std::optional<Datagram> reply = receive_datagram(socket_, buffer);
-    if (!reply) return;
-    icmp6_hdr header{};
-    std::memcpy(&header, buffer.data(), sizeof(header));
-    const bool is_probe_reply = header.icmp6_data32[0] == attempt_->token;
-    if (!is_probe_reply && header.icmp6_data32[0] != ~attempt_->token) continue;
-    Link& link = get_link(attempt_->peer);
-    const Duration probe_lag =
-        link.is_order_reversed && !is_probe_reply
-            ? compute_transmission_time(attempt_->size, attempt_->neighbor.pacing_rate_kbit)
-            : 0s;
-    attempt_->deadline = std::min(attempt_->deadline, read_clock() + kReorderingTime + probe_lag);
-    if (is_probe_reply) {
-      attempt_->outcome = MtuSearch::Outcome::kDelivered;
-      link.probe_round_trip_time = reply->arrival_time - link.probed_at;
-    } else if (attempt_->outcome == MtuSearch::Outcome::kBothLost) {
-      attempt_->outcome = MtuSearch::Outcome::kOnlyProbeLost;
-    }
+void MtuProber::handle_reply(Instant now, const KernelAnswer& reply) {
+  if (!attempt_) return;
+  const bool is_probe_reply = reply.header.icmp6_data32[0] == attempt_->token;
+  if (!is_probe_reply && reply.header.icmp6_data32[0] != ~attempt_->token) return;
+  Link& link = get_link(attempt_->peer);
+  const Duration probe_lag =
+      link.is_order_reversed && !is_probe_reply
+          ? compute_transmission_time(attempt_->size, attempt_->neighbor.pacing_rate_kbit)
+          : 0s;
+  attempt_->deadline = std::min(attempt_->deadline, now + kReorderingTime + probe_lag);
+  if (is_probe_reply) {
+    attempt_->outcome = MtuSearch::Outcome::kDelivered;
+    link.probe_round_trip_time = reply.arrival_time - link.probed_at;
+  } else if (attempt_->outcome == MtuSearch::Outcome::kBothLost) {
+    attempt_->outcome = MtuSearch::Outcome::kOnlyProbeLost;
   }
 }
 
@@ -295,8 +285,7 @@ void MtuProber::apply_result(const PeerAddress& peer, Link& link, const MtuSearc
 }
 
 void MtuProber::stop_attempt() {
-  event_loop_.remove_watch(socket_.get());
-  socket_ = FileDescriptor();
+  event_loop_.remove_watch(socket_.get_descriptor().get());
   attempt_.reset();
 }
 

@@ -1,11 +1,9 @@
-#include "best_effort_prober.hpp"
+#include "links/best_effort_prober.hpp"
 
 #include <netinet/icmp6.h>
 #include <sodium.h>
 
 #include <bit>
-
-#include "os/link_socket.hpp"
 
 namespace vento {
 namespace {
@@ -56,24 +54,8 @@ constexpr int kDefectAgeDivisor = 8;
 constexpr Duration kMaxDefectEchoInterval = 5min;
 /// The unit of the send time in the sequence number, which wraps after 131 s.
 constexpr Duration kEchoTimeUnit = 2ms;
-/// Holds a reply of each of 600 neighbors.
-constexpr int kEchoReplyBufferSize = 512 << 10;
-constexpr int kMaxEchoRepliesPerPoll = 2048;
 
 using EchoHeader = std::array<std::uint8_t, sizeof(icmp6_hdr)>;
-
-FileDescriptor open_best_effort_socket() {
-  FileDescriptor socket = open_icmp_socket({ICMP6_ECHO_REPLY});
-  set_socket_option(socket, SOL_SOCKET, SO_TIMESTAMP, 1);
-  set_buffer_sizes(socket, kEchoReplyBufferSize);
-  return socket;
-}
-
-FileDescriptor open_priority_echo_socket() {
-  FileDescriptor socket = open_icmp_socket({});
-  set_control_priority(socket);
-  return socket;
-}
 
 std::uint16_t encode_send_time(Instant time) {
   return static_cast<std::uint16_t>(time.time_since_epoch() / kEchoTimeUnit);
@@ -97,41 +79,43 @@ bool is_link_layer_affected(const NeighborStatus& neighbor) {
 
 }  // namespace
 
-BestEffortProber::BestEffortProber(LinkLayer& link_layer, LinkDriver& link_driver)
+BestEffortProber::BestEffortProber(LinkLayer& link_layer, LinkDriver& link_driver, NeighborTable& table,
+                                   EchoSocket& socket)
     : link_layer_(link_layer),
       link_driver_(link_driver),
-      socket_(open_best_effort_socket),
-      priority_socket_(open_priority_echo_socket),
+      table_(table),
+      socket_(socket),
       identifier_(static_cast<std::uint16_t>(1 + randombytes_uniform(UINT16_MAX - 1))) {}
 
 void BestEffortProber::poll(Instant now) {
   if (now < poll_at_) return;
   std::vector<NeighborStatus> neighbors;
-  neighbors.reserve(links_.size());
-  for (const auto& [peer, link] : links_) {
-    if (auto neighbor = link_layer_.find_neighbor_status(peer)) neighbors.push_back(std::move(*neighbor));
+  for (const auto& [index, segment] : table_.get_segments()) {
+    for (const auto& [peer, entry] : segment.neighbors) {
+      if (auto neighbor = entry.best_effort ? link_layer_.find_neighbor_status(peer) : std::nullopt)
+        neighbors.push_back(std::move(*neighbor));
+    }
   }
-  receive_replies(now);
+  socket_.receive_answers();
   update_traffic(now, neighbors);
-  const SegmentMap segments = summarize_segments();
+  const SegmentMap segments = summarize_segments(neighbors);
   is_awaiting_reply_ = false;
   for (const NeighborStatus& neighbor : neighbors)
-    poll_link(now, neighbor, links_.at(neighbor.get_peer_address()),
-              segments.at(neighbor.info.interface_index));
+    poll_link(now, neighbor, get_link(neighbor), segments.at(neighbor.info.interface_index));
   poll_interfaces(now, neighbors, segments);
   poll_at_ = now + (is_awaiting_reply_ ? kEchoRetryInterval : kEchoPollInterval);
 }
 
-void BestEffortProber::update_neighbor(const PeerAddress& peer,
-                                       const std::optional<NeighborStatus>& neighbor) {
-  const bool is_defective = neighbor && neighbor->has_defect(LinkDefect::kBestEffortLoss);
+void BestEffortProber::update_neighbor(const NeighborStatus& neighbor) {
+  std::unique_ptr<Link>& link = table_.get_neighbor(neighbor.get_peer_address()).best_effort;
+  const bool is_defective = neighbor.has_defect(LinkDefect::kBestEffortLoss);
   // Only a reply ends a defect that this end has found.
-  if (!neighbor || (neighbor->stub_role == StubRole::kHub && !is_defective)) {
-    links_.erase(peer);
-  } else if (Link& link = links_[peer]; link.established_at != neighbor->established_at) {
-    link = {.established_at = neighbor->established_at,
-            .answered_at = neighbor->established_at,
-            .is_defective = is_defective};
+  if (neighbor.stub_role == StubRole::kHub && !is_defective) {
+    link.reset();
+  } else if (!link || link->established_at != neighbor.established_at) {
+    link = std::make_unique<Link>(Link{.established_at = neighbor.established_at,
+                                       .answered_at = neighbor.established_at,
+                                       .is_defective = is_defective});
   }
 }
 
@@ -140,7 +124,7 @@ void BestEffortProber::update_traffic(Instant now, const std::vector<NeighborSta
   for (const NeighborStatus& neighbor : neighbors) {
     const LinkDriver::ActiveInterface* interface = link_driver_.find_interface(neighbor.info.interface_index);
     if (interface == nullptr || !interface->counters) continue;
-    Link& link = links_.at(neighbor.get_peer_address());
+    Link& link = get_link(neighbor);
     const InterfaceCounters& current = *interface->counters;
     const InterfaceCounters previous = std::exchange(link.counters, current).value_or(current);
     const auto transmitted_size =
@@ -160,29 +144,25 @@ void BestEffortProber::update_traffic(Instant now, const std::vector<NeighborSta
   }
 }
 
-void BestEffortProber::receive_replies(Instant now) {
-  for (int count = 0; count < kMaxEchoRepliesPerPoll; ++count) {
-    EchoHeader buffer{};
-    const std::optional<Datagram> reply = receive_datagram(socket_.get_descriptor(), buffer);
-    if (!reply) return;
-    const auto entry = links_.find({reply->interface_index, reply->source});
-    if (entry == links_.end()) continue;
-    Link& link = entry->second;
-    const auto header = std::bit_cast<icmp6_hdr>(buffer);
-    if (header.icmp6_id == identifier_ + 1 && link.request_count > 0) ++link.priority_reply_count;
-    if (header.icmp6_id != identifier_) continue;
-    link.answered_at = now;
-    link.round_trip_time =
-        kEchoTimeUnit * static_cast<std::int16_t>(encode_send_time(reply->arrival_time) - header.icmp6_seq);
-    link.request_count = link.priority_reply_count = 0;
-    link.is_defective = false;
-  }
+void BestEffortProber::handle_reply(Instant now, const KernelAnswer& reply) {
+  const NeighborTable::Neighbor* neighbor = table_.find_neighbor(reply.peer);
+  if (neighbor == nullptr || !neighbor->best_effort) return;
+  Link& link = *neighbor->best_effort;
+  if (reply.header.icmp6_id == identifier_ + 1 && link.request_count > 0) ++link.priority_reply_count;
+  if (reply.header.icmp6_id != identifier_) return;
+  link.answered_at = now;
+  link.round_trip_time = kEchoTimeUnit * static_cast<std::int16_t>(encode_send_time(reply.arrival_time) -
+                                                                   reply.header.icmp6_seq);
+  link.request_count = link.priority_reply_count = 0;
+  link.is_defective = false;
 }
 
-BestEffortProber::SegmentMap BestEffortProber::summarize_segments() const {
+BestEffortProber::SegmentMap BestEffortProber::summarize_segments(
+    const std::vector<NeighborStatus>& neighbors) {
   SegmentMap segments;
-  for (const auto& [peer, link] : links_) {
-    Segment& segment = segments[peer.first];
+  for (const NeighborStatus& neighbor : neighbors) {
+    const Link& link = get_link(neighbor);
+    Segment& segment = segments[neighbor.info.interface_index];
     ++segment.neighbor_count;
     segment.retrying_count += link.request_count > 0 && !link.is_defective ? 1 : 0;
     segment.is_suspect |= link.priority_reply_count >= kDefectReplyCount / 4 && !link.is_defective;
@@ -243,12 +223,10 @@ void BestEffortProber::poll_link(Instant now, const NeighborStatus& neighbor, Li
 
 void BestEffortProber::poll_interfaces(Instant now, const std::vector<NeighborStatus>& neighbors,
                                        const SegmentMap& segments) {
-  std::erase_if(interface_probe_times_,
-                [&](const auto& entry) { return now >= entry.second + kMaxDefectEchoInterval; });
   std::map<InterfaceIndex, const NeighborStatus*> next_neighbors;
   for (const NeighborStatus& neighbor : neighbors) {
     const InterfaceIndex index = neighbor.info.interface_index;
-    Link& link = links_.at(neighbor.get_peer_address());
+    Link& link = get_link(neighbor);
     if (link.is_defective || neighbor.info.is_marginal || is_link_layer_affected(neighbor) ||
         now < std::max(link.established_at, link.probed_at) + kBusyEchoInterval)
       continue;
@@ -269,38 +247,36 @@ void BestEffortProber::poll_interfaces(Instant now, const std::vector<NeighborSt
                                     link.answered_at != link.established_at &&
                                     link_driver_.has_echo_request(index, now - kRemoteEchoTimeout);
     if (is_tested_remotely) continue;
-    const auto probe_time = interface_probe_times_.find(index);
     const Duration interval =
         std::max(is_busy ? kBusyEchoInterval : idle_interval, min_interval / segment.neighbor_count);
-    if (probe_time != interface_probe_times_.end() && now < probe_time->second + interval) continue;
+    if (now < table_.get_segment(index).best_effort_probed_at + interval) continue;
     const NeighborStatus*& next = next_neighbors[index];
-    if (next == nullptr || link.probed_at < links_.at(next->get_peer_address()).probed_at) next = &neighbor;
+    if (next == nullptr || link.probed_at < get_link(*next).probed_at) next = &neighbor;
   }
   for (const auto& [index, neighbor] : next_neighbors) {
-    interface_probe_times_[index] = now;
-    send_requests(now, *neighbor, links_.at(neighbor->get_peer_address()));
+    table_.get_segment(index).best_effort_probed_at = now;
+    send_requests(now, *neighbor, get_link(*neighbor));
   }
 }
 
 void BestEffortProber::send_requests(Instant now, const NeighborStatus& neighbor, Link& link) {
-  const auto send_request = [&](DatagramSocket& socket, int identifier) {
+  const auto send_request = [&](bool has_priority) {
     icmp6_hdr header{.icmp6_type = ICMP6_ECHO_REQUEST};
-    header.icmp6_id = static_cast<std::uint16_t>(identifier);
+    header.icmp6_id = static_cast<std::uint16_t>(identifier_ + (has_priority ? 1 : 0));
     header.icmp6_seq = encode_send_time(now);
     const auto request = std::bit_cast<EchoHeader>(header);
     // A failed send is a lost packet.
-    if (socket.send_datagram({neighbor.info.interface_index, {}, neighbor.info.address, request}, 0) != 0)
-      return;
+    if (!socket_.send_request(neighbor.get_peer_address(), request, has_priority)) return;
     link_layer_.report_control_packet(neighbor.info.interface_index);
     link_layer_.charge_host_packet(now, neighbor.id, kEchoExchangeSize);
   };
-  send_request(socket_, identifier_);
+  send_request(false);
   if (link.request_count == 0) {
     link.unanswered_since = now;
     link.received_size = link.transmitted_size = 0;
     link.max_backlog = link.backlog;
   }
-  if (++link.request_count > 1 && !link.is_defective) send_request(priority_socket_, identifier_ + 1);
+  if (++link.request_count > 1 && !link.is_defective) send_request(true);
   link.probed_at = now;
   is_awaiting_reply_ = true;
 }

@@ -1,4 +1,4 @@
-#include "radio_driver.hpp"
+#include "links/radio_driver.hpp"
 
 #include <algorithm>
 

@@ -7,33 +7,35 @@
 #pragma once
 
 #include "link/link_layer.hpp"
-#include "os/datagram_socket.hpp"
+#include "links/echo_socket.hpp"
 #include "os/frame_sampler.hpp"
 
 namespace vento {
 
 class StallProber {
  public:
-  explicit StallProber(LinkLayer& link_layer) : link_layer_(link_layer) {}
+  StallProber(LinkLayer& link_layer, EchoSocket& socket) : link_layer_(link_layer), socket_(socket) {}
 
   /// Reports the kernels' answers and traffic. Call before each poll of the link layer, whose own probes set
   /// the pace.
   void receive_answers(Instant now);
   /// Probes the neighbors that the link layer finds silent. Call after sending the packets of its poll.
   void send_probes(Instant now);
+  void handle_answer(Instant now, const KernelAnswer& answer);
 
  private:
   void sample_traffic(Instant now);
 
   LinkLayer& link_layer_;
-  /// Open only while a neighbor is silent, since it gets a copy of every echo reply to this host.
-  std::optional<DatagramSocket> socket_;
+  EchoSocket& socket_;
   FrameSampler frame_sampler_;
   /// The recent samples of user traffic.
   std::map<PeerAddress, Instant> traffic_times_;
   /// When a neighbor was last silent or unresponsive.
   Instant active_at_{};
   Instant sample_at_{};
+  /// Answers count only shortly after `active_at_`.
+  bool is_active_ = false;
 };
 
 }  // namespace vento

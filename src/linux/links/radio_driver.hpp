@@ -4,7 +4,7 @@
 #include "device/nl80211.hpp"
 #include "kernel/kernel.hpp"
 #include "link/link_layer.hpp"
-#include "logger.hpp"
+#include "log/logger.hpp"
 #include "os/event_loop.hpp"
 
 namespace vento {

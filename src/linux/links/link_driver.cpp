@@ -1,4 +1,4 @@
-#include "link_driver.hpp"
+#include "links/link_driver.hpp"
 
 #include <fmt/format.h>
 #include <netinet/icmp6.h>

@@ -1,4 +1,4 @@
-#include "tunnel_guard.hpp"
+#include "links/tunnel_guard.hpp"
 
 #include <fmt/format.h>
 #include <netinet/icmp6.h>

@@ -1,4 +1,4 @@
-#include "mtu_search.hpp"
+#include "links/mtu_search.hpp"
 
 #include <gtest/gtest.h>
 

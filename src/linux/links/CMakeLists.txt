@@ -1,0 +1,1 @@
+vento_add_module(links vento_device vento_log vento_tunnel)

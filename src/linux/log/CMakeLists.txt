@@ -1,0 +1,1 @@
+vento_add_module(log vento_config vento_control vento_node)
