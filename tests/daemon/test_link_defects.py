@@ -161,6 +161,22 @@ def test_defect_of_any_neighbor_on_a_busy_segment_is_found_in_time(network):
     )
 
 
+def test_stopped_queue_on_an_idle_segment_is_found_once_traffic_enters_it(network):
+    source, target, *_ = hosts = [network.add_host() for _ in range(20)]
+    network.add_segment(hosts)
+    start_mesh(hosts, "--interface-rate=mesh*=100000")
+    wait_until(lambda: not any(row["is_busy"] for row in source.get_report("neighbors")), 30)
+    (interface,) = (row["name"] for row in source.get_report("interfaces"))
+    # The fault follows a request, so the next is 15 s away.
+    source.add_firewall_rule("output", "ip6 dscp cs0 ip6 length 8 icmpv6 type echo-request counter")
+    wait_until(lambda: "packets 0 " not in source.run_command("nft list table inet test").stdout, 30)
+    source.add_firewall_rule("postrouting", f"oifname {interface} ip6 dscp != cs6 drop")
+    source.start_process(["ping", "-q", "-i", "0.2", target.get_locator()])
+    wait_until(
+        lambda: any(row["drops_best_effort"] for row in source.get_report("neighbors")), FAULT_TIMEOUT_S
+    )
+
+
 def start_slow_segment(network):
     """Returns a host with 30 neighbors on 256 kbit/s, and the host whose interfaces those are."""
     access_point, station = network.add_host(), network.add_host()

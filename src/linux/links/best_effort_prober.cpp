@@ -11,6 +11,8 @@ namespace {
 /// Between the requests on one interface. A stopped queue makes the interface look idle.
 constexpr Duration kBusyEchoInterval = 2s;
 constexpr Duration kIdleEchoInterval = 5s;
+/// Between the requests of all idle nodes of a segment, which then watch their queues for user traffic.
+constexpr Duration kSegmentEchoInterval = 800ms;
 /// No route can avoid a stub link, so its defect is only reported to the operator.
 constexpr Duration kStubEchoInterval = 20s;
 /// On an idle link, a request of the neighbor postpones this end's by this time.
@@ -232,9 +234,14 @@ void BestEffortProber::poll_interfaces(Instant now, const std::vector<NeighborSt
       continue;
     const bool is_stub = neighbor.stub_role != StubRole::kNone;
     const bool is_busy = neighbor.is_busy && !is_stub;
-    const Duration idle_interval = is_stub ? kStubEchoInterval : kIdleEchoInterval;
     const Duration min_interval = kEchoSpacingFactor * compute_exchange_time(neighbor);
     const Segment& segment = segments.at(index);
+    Duration idle_interval = is_stub ? kStubEchoInterval : kIdleEchoInterval;
+    if (const Duration shared_interval = kSegmentEchoInterval * segment.neighbor_count;
+        shared_interval > idle_interval && link_layer_.has_beacons(neighbor.id)) {
+      idle_interval = shared_interval;
+      link_driver_.watch_queue(index);
+    }
     const bool is_overdue =
         is_busy && now >= link.probed_at + std::max(kMaxBusyNeighborEchoInterval, min_interval);
     // The first sign of a defect on an interface has all its neighbors probed, since they may share the

@@ -19,6 +19,8 @@ constexpr Duration kMaxSampleInterval = 4s;
 constexpr std::size_t kMaxPacketsPerDispatch = 2048;
 /// The neighbors repeat their packets sooner than a slow daemon reads a longer backlog of a flood.
 constexpr Duration kMaxFloodBacklog = 100ms;
+/// A packet can leave between the readings of two counters.
+constexpr std::int64_t kMinUnsentPacketCount = 3;
 /// Holds about a thousand echo requests.
 constexpr int kEchoBufferSize = 512 << 10;
 
@@ -200,6 +202,21 @@ bool LinkDriver::has_echo_request(InterfaceIndex index, Instant time) {
   return interface->echo_request_time > time;
 }
 
+void LinkDriver::watch_queue(InterfaceIndex index) {
+  if (const auto entry = active_interfaces_.find(index); entry != active_interfaces_.end())
+    entry->second.is_queue_watched = true;
+}
+
+void LinkDriver::report_unsent_packets(Instant now, ActiveInterface& interface,
+                                       std::uint64_t transmitted_count) {
+  const auto unsent_count =
+      static_cast<std::int64_t>(read_ipv6_output_count(interface.name) - transmitted_count);
+  interface.unsent_packet_count = std::min(interface.unsent_packet_count, unsent_count);
+  if (unsent_count - interface.unsent_packet_count < kMinUnsentPacketCount) return;
+  interface.unsent_packet_count = unsent_count;
+  link_layer_.report_user_traffic(now, interface.config.index, 1);
+}
+
 void LinkDriver::poll(Instant now, Instant event_time) {
   if (now < get_next_deadline()) return;
   sample_at_ = now + std::clamp(kSampleIntervalPerInterface * static_cast<int>(active_interfaces_.size()),
@@ -212,6 +229,8 @@ void LinkDriver::poll(Instant now, Instant event_time) {
     for (auto& [index, interface] : active_interfaces_) {
       const auto entry = counters.find(interface.name);
       if (entry == counters.end()) continue;
+      if (interface.is_queue_watched)
+        report_unsent_packets(now, interface, entry->second.transmitted_packet_count);
       link_layer_.report_transmit_counter(now, index, entry->second.transmitted_packet_count);
       const InterfaceCounters& current = entry->second;
       const auto previous = std::exchange(interface.counters, current);

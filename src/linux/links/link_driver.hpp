@@ -26,6 +26,10 @@ class LinkDriver {
     std::optional<InterfaceCounters> counters;
     /// When the latest request of a neighbor's BestEffortProber arrived.
     Instant echo_request_time = Instant::min();
+    /// See watch_queue.
+    bool is_queue_watched = false;
+    /// The packets passed to the queue minus those transmitted, when the queue last kept up.
+    std::int64_t unsent_packet_count = INT64_MAX;
   };
 
   LinkDriver(LinkLayer& link_layer, LinkSocket& socket, KernelInterfaceTable& interface_table,
@@ -50,6 +54,9 @@ class LinkDriver {
   [[nodiscard]] const ActiveInterface* find_interface(InterfaceIndex index) const;
   /// Returns whether a request of a neighbor's BestEffortProber has arrived on the interface after `time`.
   [[nodiscard]] bool has_echo_request(InterfaceIndex index, Instant time);
+  /// From now on, packets that the interface does not transmit count as user traffic too. That costs another
+  /// file for each sample.
+  void watch_queue(InterfaceIndex index);
   [[nodiscard]] std::uint64_t get_send_failure_count() const { return send_failure_count_; }
 
  private:
@@ -57,6 +64,7 @@ class LinkDriver {
   void deactivate_interface(Instant now, InterfaceIndex index, std::string_view reason);
   void receive_packet(Datagram packet, std::function<void()>& update_interfaces);
   void apply_sampling_ratios();
+  void report_unsent_packets(Instant now, ActiveInterface& interface, std::uint64_t transmitted_count);
   /// Tells the link layer of the kernel's replies to the neighbors' probes. As user traffic, they would cause
   /// further probes.
   void report_echo_replies();

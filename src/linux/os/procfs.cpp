@@ -68,6 +68,18 @@ std::map<std::string, InterfaceCounters> read_interface_counters() {
   return counters;
 }
 
+std::uint64_t read_ipv6_output_count(const std::string& interface_name) {
+  const std::string table = read_file("/proc/self/net/dev_snmp6/" + interface_name, kMaxFileSize);
+  std::uint64_t sum = 0;
+  // Each row is a name, padding, a tab and a number.
+  for (const char* name : {"Ip6OutRequests", "Ip6OutForwDatagrams"}) {
+    std::uint64_t count = 0;
+    parse_columns(table, table.find('\t', table.find(name)) + 1, {&count, 1});
+    sum += count;
+  }
+  return sum;
+}
+
 ProcessorTimes read_processor_times() {
   constexpr std::size_t kMaxFirstLineSize = 256;
   const std::string text = read_file_prefix("/proc/stat", kMaxFirstLineSize);

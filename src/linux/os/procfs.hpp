@@ -24,6 +24,9 @@ struct InterfaceCounters {
 
 /// Returns the counters by interface name. Unlike a netlink dump, it takes no host-wide lock.
 std::map<std::string, InterfaceCounters> read_interface_counters();
+/// Returns the IPv6 packets that the host has passed to the interface's queue. Some kernels count a forwarded
+/// one twice.
+std::uint64_t read_ipv6_output_count(const std::string& interface_name);
 /// In clock ticks since the boot, summed over all processors.
 struct ProcessorTimes {
   std::uint64_t busy = 0;
