@@ -39,9 +39,9 @@ std::uint32_t parse_integer(const std::string& text, std::uint32_t minimum, std:
 std::optional<std::uint32_t> parse_degrees(std::string_view text, std::uint32_t limit) {
   const bool is_negative = text.starts_with('-');
   if (is_negative || text.starts_with('+')) text.remove_prefix(1);
-  const char* const end = text.data() + text.size();
+  const char* const end = std::to_address(text.end());
   std::uint32_t degrees = 0;
-  auto [cursor, error] = std::from_chars(text.data(), end, degrees);
+  auto [cursor, error] = std::from_chars(std::to_address(text.begin()), end, degrees);
   if (error != std::errc() || degrees > limit) return std::nullopt;
   std::uint32_t unit = Location::kUnitsPerDegree;
   std::uint32_t value = degrees * unit;
