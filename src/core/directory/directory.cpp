@@ -32,6 +32,8 @@ void Directory::persist_ticket(StableId id) {
   if (endpoint_.keys.persist_ticket(id)) context_.request_pass();
 }
 
+bool Directory::holds_locator() const { return find_own_locator(groups_).has_value(); }
+
 StoredDirectoryState Directory::get_stored_state() const {
   return {endpoint_.keys.get_persistent_tickets(), announcer_.get_stored_count()};
 }

@@ -63,6 +63,8 @@ class Directory {
   [[nodiscard]] Instant get_drain_hold_end() const { return move_notifier_.get_drain_hold_end(); }
 
   [[nodiscard]] StableId get_id() const { return endpoint_.signer.get_id(); }
+  /// Returns false if the locator in the signer's record has expired, and may thus have another holder.
+  [[nodiscard]] bool holds_locator() const;
   [[nodiscard]] const RecordSigner& get_signer() const { return endpoint_.signer; }
   [[nodiscard]] std::size_t get_correspondent_count() const { return resolver_.get_correspondent_count(); }
   /// Read these two in every pass.

@@ -124,7 +124,9 @@ bool SessionServer::poll_announcements(Instant now, GatewayAnnouncements& announ
   const std::uint32_t epoch = endpoint_.compute_epoch();
   const bool has_new_epoch = std::exchange(announcements.epoch, epoch) != epoch;
   if (has_new_offers || has_new_epoch) offer_mover_.schedule_move(now);
-  OfferDetails details{endpoint_.get_locator(), std::max(services_[0].rate_kbit, services_[1].rate_kbit),
+  // Other nodes route the announced locator to this one.
+  const Ipv6Address locator = endpoint_.directory.holds_locator() ? endpoint_.get_locator() : Ipv6Address{};
+  OfferDetails details{locator, std::max(services_[0].rate_kbit, services_[1].rate_kbit),
                        announcements.details.client_count};
   if (now >= next_load_announcement_ && is_large_change(details.client_count, client_table_.get_load())) {
     next_load_announcement_ = now + kLoadAnnouncementInterval;
