@@ -108,7 +108,9 @@ Route make_gateway_route(const Ipv6Prefix& prefix, GatewayId gateway_id) {
 
 std::optional<Ipv6Prefix> parse_gateway_route(const Route& route) {
   Ipv6Prefix prefix;
-  if (route.detail.size() != prefix.address.size() + 1 || route.detail.back() > 128) return std::nullopt;
+  if (!is_gateway_prefix(route.destination) || route.detail.size() != prefix.address.size() + 1 ||
+      route.detail.back() > 128)
+    return std::nullopt;
   std::copy_n(route.detail.begin(), prefix.address.size(), prefix.address.begin());
   prefix.length = route.detail.back();
   if (kLocatorSpace.contains(prefix) || kStableSpace.contains(prefix)) return std::nullopt;

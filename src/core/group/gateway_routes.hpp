@@ -17,6 +17,10 @@
 namespace vento {
 
 Route make_gateway_route(const Ipv6Prefix& prefix, GatewayId gateway_id);
+/// Returns whether `destination` is that of an announced prefix.
+inline bool is_gateway_prefix(Destination destination) {
+  return destination.kind == DestinationKind::kGateway && destination.id >= 3 * kOfferDestinationCount;
+}
 /// Returns no value unless `route` has a prefix that a gateway may announce.
 std::optional<Ipv6Prefix> parse_gateway_route(const Route& route);
 void originate_gateway_routes(RouteScope& scope, const GatewayAnnouncements& announcements,

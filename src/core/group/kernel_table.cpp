@@ -4,17 +4,13 @@
 #include "group/gateway_routes.hpp"
 #include "group/shortcuts.hpp"
 #include "routing/permit_table.hpp"
+#include "routing/subtree.hpp"
 
 namespace vento {
 namespace {
 
 /// Stale routes expire up to this much late, so that they share recomputations.
 constexpr Duration kExpiryBatchDelay = 100ms;
-
-constexpr auto kGetPrefix = [](const auto& entry) -> const Ipv6Prefix& { return entry.route.prefix; };
-
-/// Returns whether `route` to a child of `parent` is that of an own locator.
-bool is_local(const Prefix& parent, const Route& route) { return parent.level == 1 && route.next_hop == 0; }
 
 /// A working route to a level-1 group stays, since it leads to the nearest member and a shortcut may not.
 bool yields_to_shortcut(const Ipv6Prefix& prefix, bool is_failed) {
@@ -112,7 +108,9 @@ std::vector<KernelTable::Entry> KernelTable::compute_hierarchy() const {
     for (const Route* route : group.routes.list_routes(DestinationKind::kChild)) {
       for (const GroupAddress& address : group.addresses) {
         const Prefix child = address.prefix.get_child(static_cast<Position>(route->destination.id));
-        if (!is_local(address.prefix, *route)) entries.push_back(make_entry(child.to_ipv6(), *route, id));
+        // The route to an own locator needs no entry.
+        if (child.level > 0 || route->next_hop != 0)
+          entries.push_back(make_entry(child.to_ipv6(), *route, id));
       }
     }
   }
@@ -124,17 +122,13 @@ std::vector<KernelTable::Entry> KernelTable::compute_hierarchy() const {
 
 void KernelTable::collect_changes(std::vector<KernelRoute>& replaced_routes,
                                   std::vector<Ipv6Prefix>& removed_routes) {
-  const bool has_changed = update_entries();
+  update_entries();
+  update_shortcuts();
+  update_locators();
   PermitTable& permits = groups_.get_permits();
-  const bool has_new_shortcuts = update_shortcuts();
-  if (update_locators() || has_changed || has_new_shortcuts) {
-    std::vector<SelectedRoute> routes = add_shortcuts(aggregator_.select_routes(entries_), shortcuts_);
-    for (const SelectedRoute& locator : locators_) {
-      auto route = std::ranges::lower_bound(routes, locator.route.prefix, {}, kGetPrefix);
-      if (route == routes.end() || route->route.prefix != locator.route.prefix) route = routes.emplace(route);
-      *route = locator;
-    }
-    permits.select_routes(routes, aggregator_.get_bypassed_prefixes());
+  if (!changed_prefixes_.empty()) {
+    for (const Ipv6Prefix& root : list_roots(std::exchange(changed_prefixes_, {}), entries_.size()))
+      select_routes(root);
     for (auto& [id, group] : groups_.get_memberships()) {
       group.routes.set_yielding(is_yielding(group));
       if (const GroupAddress* announced = group.find_announced_address())
@@ -143,49 +137,115 @@ void KernelTable::collect_changes(std::vector<KernelRoute>& replaced_routes,
   }
   const auto& summaries = groups_.get_summaries();
   permits.set_hub(summaries.size() == 1 && !summaries.begin()->second.is_leaf ? summaries.begin()->first : 0);
-  if (permits.poll()) aggregator_.collect_changes(permits.list_routes(), replaced_routes, removed_routes);
+  for (const Ipv6Prefix& root : permits.poll())
+    aggregator_.collect_changes(permits.list_routes(root), replaced_routes, removed_routes, root);
+  if (context_.verifies_skipped_polls && !(replaced_routes.empty() && removed_routes.empty()))
+    verify_updates();
 }
 
-bool KernelTable::update_entries() {
+void KernelTable::select_routes(const Ipv6Prefix& root) {
+  std::vector<SelectedRoute> routes = add_shortcuts(aggregator_.select_routes(entries_, root),
+                                                    find_subtree(shortcuts_, root, &KernelRoute::prefix));
+  for (const SelectedRoute& locator : locators_) {
+    if (!root.contains(locator.route.prefix)) continue;
+    auto route = std::ranges::lower_bound(routes, locator.route.prefix, {}, kGetPrefix);
+    if (route == routes.end() || route->route.prefix != locator.route.prefix) route = routes.emplace(route);
+    *route = locator;
+  }
+  groups_.get_permits().select_routes(routes, aggregator_.get_bypassed_prefixes(), root);
+}
+
+void KernelTable::verify_updates() {
+  std::vector<KernelRoute> replaced_routes;
+  std::vector<Ipv6Prefix> removed_routes;
+  aggregator_.collect_changes(groups_.get_permits().list_routes(), replaced_routes, removed_routes);
+  assert_invariant(replaced_routes.empty() && removed_routes.empty(), "the kernel has every permitted route");
+  // A further pass may follow a change of set_yielding.
+  if (restart_filter_.is_active() || context_.get_next_pass() <= context_.now) return;
+  const std::vector<Entry> expected = compute_hierarchy();
+  const auto is_present = [&](const Entry& entry) {
+    const ForwardingEntry* actual = find_forwarding_entry(entries_, entry.route.prefix);
+    return actual != nullptr && actual->expiry == kNever && actual->is_last_resort == entry.is_last_resort;
+  };
+  assert_invariant(std::ranges::all_of(expected, is_present) &&
+                       std::ranges::count(entries_, kNever, &ForwardingEntry::expiry) == std::ssize(expected),
+                   "the table has an entry for exactly the prefixes that have a route");
+}
+
+void KernelTable::update_entries() {
   const bool has_filter_changed = restart_filter_.poll();
   if (groups_.is_synchronizing()) {
     if (!restart_filter_.poll_synchronization()) groups_.end_synchronization();
-    return true;
+    changed_prefixes_.emplace_back();
+    return;
   }
   const bool has_outdated_routes = expire_outdated_routes();
-  bool needs_full_update =
-      update_inputs() || has_filter_changed || has_outdated_routes || next_expiry_ <= context_.now;
-  bool has_changed = aggregator_.update_default_hops(groups_.get_permits()) || needs_full_update;
+  const bool has_new_inputs = update_inputs();
+  if (aggregator_.update_default_hops(groups_.get_permits())) changed_prefixes_.emplace_back();
+  std::vector<Prefix> prefixes;
+  // Whether an inherited route stays depends on the enclosing ones.
+  if (!collect_changed_routes(prefixes) || has_new_inputs || has_filter_changed || has_outdated_routes ||
+      (restart_filter_.is_active() && std::ranges::any_of(prefixes, &Prefix::level))) {
+    update_all_routes();
+    changed_prefixes_.emplace_back();
+  } else {
+    for (const Prefix& prefix : prefixes) update_route(prefix);
+  }
+  context_.has_reached(next_expiry_);
+}
+
+bool KernelTable::collect_changed_routes(std::vector<Prefix>& prefixes) {
+  bool is_complete = true;
+  const auto append_prefix = [&](const std::optional<Prefix>& prefix) {
+    if (prefix) prefixes.push_back(*prefix);
+    is_complete &= prefix.has_value();
+  };
+  for (const auto& [destination, value] : groups_.get_global_routes().take_changes()) {
+    if (destination.kind == DestinationKind::kNetwork) prefixes.push_back({destination.id});
+    if (destination.kind == DestinationKind::kExport)
+      append_prefix(parse_global_export_route({destination, 0, value}));
+    is_complete &= !is_gateway_prefix(destination);
+  }
   for (auto& [id, group] : groups_.get_memberships()) {
-    const PositionSet changed = group.routes.take_changed_children();
-    if (needs_full_update || !group.is_forwarding() || changed.none()) continue;
-    has_changed = true;
-    for (std::size_t position = 0; !needs_full_update && position < changed.size(); ++position) {
-      if (!changed[position]) continue;
+    for (const auto& [destination, value] : group.routes.take_changes()) {
+      if (!group.is_forwarding()) break;
       for (const GroupAddress& address : group.addresses) {
-        const Ipv6Prefix child = address.prefix.get_child(static_cast<Position>(position)).to_ipv6();
-        needs_full_update |= std::ranges::binary_search(export_prefixes_, child);
-        if (!needs_full_update) update_child(address.prefix, static_cast<Position>(position));
+        if (destination.kind == DestinationKind::kChild)
+          prefixes.push_back(address.prefix.get_child(static_cast<Position>(destination.id)));
+        if (destination.kind == DestinationKind::kExport)
+          append_prefix(parse_export_route({destination}, address.prefix));
       }
     }
   }
-  if (needs_full_update) update_all_routes();
-  context_.has_reached(next_expiry_);
-  return has_changed;
+  if (next_expiry_ > context_.now) return is_complete;
+  next_expiry_ = kNever;
+  for (const ForwardingEntry& entry : entries_) {
+    if (entry.expiry <= context_.now) {
+      append_prefix(Prefix::from_ipv6(entry.route.prefix));
+    } else if (entry.expiry != kNever) {
+      next_expiry_ = std::min(next_expiry_, entry.expiry + kExpiryBatchDelay);
+    }
+  }
+  return is_complete;
 }
 
-bool KernelTable::update_shortcuts() {
+void KernelTable::update_shortcuts() {
   const RouteScope& global_routes = groups_.get_global_routes();
   const std::pair input(global_routes.get_shortcut_version(), global_routes.get_peers().size() > 1);
-  if (groups_.is_synchronizing() || std::exchange(shortcut_input_, input) == input) return false;
+  if (groups_.is_synchronizing() || std::exchange(shortcut_input_, input) == input) return;
   std::vector<KernelRoute> shortcuts;
   for (const auto& [prefix, route] : list_shortcuts(global_routes))
     shortcuts.push_back(make_kernel_route(links_, prefix, route->next_hop));
   shortcuts_.swap(shortcuts);
-  return shortcuts_ != shortcuts;
+  for (const auto& [routes, others] : {std::tie(shortcuts, shortcuts_), std::tie(shortcuts_, shortcuts)}) {
+    for (const KernelRoute& route : routes) {
+      const auto other = std::ranges::lower_bound(others, route.prefix, {}, &KernelRoute::prefix);
+      if (other == others.end() || *other != route) changed_prefixes_.push_back(route.prefix);
+    }
+  }
 }
 
-bool KernelTable::update_locators() {
+void KernelTable::update_locators() {
   std::vector<SelectedRoute> locators;
   // A late joiner installs its locator only after Confirm, which waits for the permits of the routes to it.
   const Binding* announced = groups_.get_own_state().find_binding(BindingState::kAnnounced);
@@ -199,12 +259,11 @@ bool KernelTable::update_locators() {
   for (const Prefix& locator : groups_.get_inherited_locators())
     locators.push_back({{locator.to_ipv6()}, true});
   locators_.swap(locators);
-  return locators_ != locators;
+  if (locators_ != locators) changed_prefixes_.emplace_back();
 }
 
 const ForwardingEntry* KernelTable::find_entry(const Prefix& prefix) const {
-  const auto entry = std::ranges::lower_bound(entries_, prefix.to_ipv6(), {}, kGetPrefix);
-  return entry != entries_.end() && entry->route.prefix == prefix.to_ipv6() ? &*entry : nullptr;
+  return find_forwarding_entry(entries_, prefix.to_ipv6());
 }
 
 bool KernelTable::is_yielding(const Membership& group) const {
@@ -231,15 +290,13 @@ bool KernelTable::expire_outdated_routes() {
 }
 
 bool KernelTable::update_inputs() {
-  const RouteScope& global_routes = groups_.get_global_routes();
-  const std::uint64_t version = global_routes.get_forwarding_version() + global_routes.get_export_version();
-  bool has_changed = std::exchange(global_version_, version) != version;
+  bool has_changed = false;
   std::size_t count = 0;
   for (const auto& [id, group] : groups_.get_memberships()) {
     if (!group.is_forwarding()) continue;
     for (const GroupAddress& address : group.addresses) {
       const Input input{address.prefix, id, group.handle, group.ownership.is_owner(),
-                        group.routes.get_export_version()};
+                        group.ownership.is_owner() ? 0 : group.routes.get_peers().size()};
       if (count == inputs_.size()) inputs_.emplace_back();
       has_changed |= std::exchange(inputs_[count++], input) != input;
     }
@@ -249,25 +306,38 @@ bool KernelTable::update_inputs() {
   return has_changed;
 }
 
-std::optional<KernelTable::Entry> KernelTable::find_child_entry(const Prefix& parent,
-                                                                Position position) const {
+std::optional<KernelTable::Entry> KernelTable::compute_entry(const Prefix& prefix) const {
   std::optional<Entry> best;
-  for (const Input& input : inputs_) {
-    if (input.prefix != parent) continue;
-    const Membership& group = *groups_.find_group(input.group);
-    const Route* route = group.routes.find_route({DestinationKind::kChild, position});
-    if (route == nullptr || is_local(parent, *route)) continue;
-    const Entry entry = make_entry(parent.get_child(position).to_ipv6(), *route, group.id);
+  const auto add_route = [&](const Route* route, GroupId scope, bool may_be_origin) {
+    if (route == nullptr || (route->next_hop == 0 && !may_be_origin)) return;
+    const Entry entry = make_entry(prefix.to_ipv6(), *route, scope);
     if (!best || entry.get_rank() < best->get_rank()) best = entry;
+  };
+  const RouteScope& global_routes = groups_.get_global_routes();
+  if (prefix.level == kTopLevel) {
+    add_route(global_routes.find_route({DestinationKind::kNetwork, prefix.network_id}), 0, true);
+  } else if (const Route* route =
+                 global_routes.find_route(make_export_route(prefix, kGlobalLevel).destination);
+             route != nullptr && route->value == prefix.network_id) {
+    add_route(route, 0, false);
+  }
+  for (const Input& input : inputs_) {
+    if (input.prefix.level <= prefix.level || !input.prefix.contains(prefix)) continue;
+    const RouteScope& routes = groups_.find_group(input.group)->routes;
+    add_route(routes.find_route(make_export_route(prefix, input.prefix.level).destination), input.group,
+              false);
+    if (input.prefix.level == prefix.level + 1)
+      add_route(routes.find_route({DestinationKind::kChild, prefix.get_position(prefix.level)}), input.group,
+                prefix.level > 0);
   }
   return best;
 }
 
-void KernelTable::update_child(const Prefix& parent, Position position) {
-  const Ipv6Prefix prefix = parent.get_child(position).to_ipv6();
+void KernelTable::update_route(const Prefix& changed) {
+  const Ipv6Prefix prefix = changed_prefixes_.emplace_back(changed.to_ipv6());
   auto known = std::ranges::lower_bound(entries_, prefix, {}, kGetPrefix);
   const bool is_known = known != entries_.end() && known->route.prefix == prefix;
-  const std::optional<Entry> entry = find_child_entry(parent, position);
+  const std::optional<Entry> entry = compute_entry(changed);
   if (entry && !restart_filter_.is_postponed(entry->route, entry->origin)) {
     if (is_known) {
       *known = *entry;
@@ -338,11 +408,6 @@ void KernelTable::update_all_routes() {
   const std::vector<Entry> current_entries = compute_hierarchy();
   const std::vector<ForwardingEntry> previous_entries = std::exchange(entries_, {});
   entries_.reserve(current_entries.size());
-  std::vector<Entry> exports;
-  append_exports(exports);
-  export_prefixes_.clear();
-  std::ranges::transform(exports, back_inserter(export_prefixes_), kGetPrefix);
-  std::ranges::sort(export_prefixes_);
   const auto withdraw_entry = [&](ForwardingEntry entry) {
     if (retain_entry(entry)) entries_.push_back(entry);
   };

@@ -46,7 +46,8 @@ class KernelTable {
     GroupId group = 0;
     std::uint32_t handle = 0;
     bool is_owner = false;
-    std::uint64_t export_version = 0;
+    /// Only without `is_owner`. See RouteAggregator::leads_to_other_part.
+    std::size_t peer_count = 0;
 
     bool operator==(const Input&) const = default;
   };
@@ -55,12 +56,16 @@ class KernelTable {
   void append_exports(std::vector<Entry>& entries) const;
   /// Returns compute_routes without the shortcuts.
   [[nodiscard]] std::vector<Entry> compute_hierarchy() const;
-  /// Returns whether the shortcuts have changed.
-  bool update_shortcuts();
-  /// Returns whether the entries or the default hops may have changed.
-  bool update_entries();
-  /// Returns whether the locators of this node have changed.
-  bool update_locators();
+  // Each of these three appends to `changed_prefixes_`.
+  void update_shortcuts();
+  void update_entries();
+  void update_locators();
+  /// Passes the routes inside `root` to the PermitTable.
+  void select_routes(const Ipv6Prefix& root);
+  /// Appends the prefixes whose routes have changed or expired. Returns false if the list is incomplete.
+  bool collect_changed_routes(std::vector<Prefix>& prefixes);
+  /// Aborts unless the updates by subtrees had the effect of a complete one.
+  void verify_updates();
   /// Returns the entry for exactly `prefix`, or null.
   [[nodiscard]] const ForwardingEntry* find_entry(const Prefix& prefix) const;
   /// Returns whether the packets for `group` that match no longer prefix go to the owner of a split group.
@@ -79,9 +84,9 @@ class KernelTable {
   /// Ends the inherited routes through the neighbors that lost the previous daemon long ago. Returns whether
   /// there was such a neighbor.
   bool expire_outdated_routes();
-  /// Returns the best entry for the child `position` of `parent` in any group that has this prefix.
-  [[nodiscard]] std::optional<Entry> find_child_entry(const Prefix& parent, Position position) const;
-  void update_child(const Prefix& parent, Position position);
+  /// Returns the best entry for `prefix` in any scope.
+  [[nodiscard]] std::optional<Entry> compute_entry(const Prefix& prefix) const;
+  void update_route(const Prefix& prefix);
   void update_all_routes();
 
   Context& context_;
@@ -98,9 +103,8 @@ class KernelTable {
   std::vector<KernelRoute> shortcuts_;
   /// Their version, and whether the node has several neighbors.
   std::pair<std::uint64_t, bool> shortcut_input_;
-  std::uint64_t global_version_ = 0;
-  /// Sorted. The table is updated as a whole if a child with such a prefix changes.
-  std::vector<Ipv6Prefix> export_prefixes_;
+  /// Since the last collect_changes. Unsorted, and with duplicates.
+  std::vector<Ipv6Prefix> changed_prefixes_;
   Instant next_expiry_{};
 };
 

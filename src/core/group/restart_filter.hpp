@@ -20,6 +20,7 @@ class RestartFilter {
 
   /// Returns whether the result of another method may have changed.
   bool poll();
+  [[nodiscard]] bool is_active() const { return state_ != State::kFinished; }
   [[nodiscard]] bool is_rejoining() const { return state_ == State::kRejoining; }
   /// Returns whether the node has yet to learn the routes of its former next hops. Until then it changes no
   /// kernel route and advertises none, and its neighbors use those of the previous daemon.

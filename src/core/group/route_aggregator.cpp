@@ -1,6 +1,7 @@
 #include "group/route_aggregator.hpp"
 
 #include "routing/permit_table.hpp"
+#include "routing/subtree.hpp"
 
 namespace vento {
 namespace {
@@ -59,6 +60,12 @@ KernelRoute make_kernel_route(const LinkLayer& links, const Ipv6Prefix& prefix, 
   if (next_hop == 0) return {prefix};
   const NeighborInfo& neighbor = links.get_neighbor(next_hop);
   return {prefix, neighbor.interface_index, neighbor.address};
+}
+
+const ForwardingEntry* find_forwarding_entry(std::span<const ForwardingEntry> entries,
+                                             const Ipv6Prefix& prefix) {
+  const auto entry = std::ranges::lower_bound(entries, prefix, {}, kGetPrefix);
+  return entry != entries.end() && entry->route.prefix == prefix ? &*entry : nullptr;
 }
 
 NeighborId select_default_hop(const LinkLayer& links, const GroupSet& groups, const Membership& group) {
@@ -154,18 +161,25 @@ bool RouteAggregator::can_bypass(const ForwardingEntry& entry, const ForwardingE
          leads_to_other_part(enclosing);
 }
 
-std::vector<SelectedRoute> RouteAggregator::select_routes(std::span<const ForwardingEntry> entries) {
+std::vector<SelectedRoute> RouteAggregator::select_routes(std::span<const ForwardingEntry> entries,
+                                                          const Ipv6Prefix& root) {
+  const auto subtree = find_subtree(entries, root, kGetPrefix);
   std::vector<SelectedRoute> routes;
-  routes.reserve(entries.size());
+  routes.reserve(subtree.size());
   std::vector<const ForwardingEntry*> enclosures;
-  bypassed_prefixes_.clear();
+  for (const Ipv6Prefix& prefix : list_enclosing_prefixes(root)) {
+    if (const ForwardingEntry* entry = find_forwarding_entry(entries, prefix);
+        entry != nullptr && !is_bypassed(prefix))
+      enclosures.push_back(entry);
+  }
+  std::vector<Ipv6Prefix> bypassed_prefixes;
   const bool has_override =
       std::ranges::any_of(default_hops_, [](const auto& item) { return item.second.overrides_route; });
-  for (const ForwardingEntry& entry : entries) {
+  for (const ForwardingEntry& entry : subtree) {
     const Ipv6Prefix& prefix = entry.route.prefix;
     while (!enclosures.empty() && !enclosures.back()->route.prefix.contains(prefix)) enclosures.pop_back();
     if (!enclosures.empty() && can_bypass(entry, *enclosures.back())) {
-      bypassed_prefixes_.push_back(prefix);
+      bypassed_prefixes.push_back(prefix);
       continue;
     }
     const bool is_originated = entry.expiry == kNever &&
@@ -176,15 +190,19 @@ std::vector<SelectedRoute> RouteAggregator::select_routes(std::span<const Forwar
                       entry.is_suspect});
     if (prefix.length < 128 && kLocatorSpace.contains(prefix)) enclosures.push_back(&entry);
   }
+  replace_subtree<Ipv6Prefix>(bypassed_prefixes_, find_subtree(bypassed_prefixes_, root, std::identity()),
+                              bypassed_prefixes);
   return routes;
 }
 
 void RouteAggregator::collect_changes(std::span<const KernelRoute> routes,
                                       std::vector<KernelRoute>& replaced_routes,
-                                      std::vector<Ipv6Prefix>& removed_routes) {
-  const std::vector<KernelRoute> previous_routes = std::exchange(installed_routes_, aggregate_routes(routes));
+                                      std::vector<Ipv6Prefix>& removed_routes, const Ipv6Prefix& root) {
+  const std::vector<KernelRoute> aggregate = aggregate_routes(routes);
+  const auto current_routes = find_subtree(aggregate, root, &KernelRoute::prefix);
+  const auto previous_routes = find_subtree(installed_routes_, root, &KernelRoute::prefix);
   auto previous = previous_routes.begin();
-  for (const KernelRoute& route : installed_routes_) {
+  for (const KernelRoute& route : current_routes) {
     for (; previous != previous_routes.end() && previous->prefix < route.prefix; ++previous)
       removed_routes.push_back(previous->prefix);
     const bool is_known = previous != previous_routes.end() && previous->prefix == route.prefix;
@@ -192,6 +210,7 @@ void RouteAggregator::collect_changes(std::span<const KernelRoute> routes,
     if (is_known) ++previous;
   }
   for (; previous != previous_routes.end(); ++previous) removed_routes.push_back(previous->prefix);
+  replace_subtree<KernelRoute>(installed_routes_, previous_routes, current_routes);
 }
 
 }  // namespace vento

@@ -32,6 +32,12 @@ struct ForwardingEntry {
   bool is_suspect = false;
 };
 
+inline constexpr auto kGetPrefix = [](const auto& entry) -> const Ipv6Prefix& { return entry.route.prefix; };
+
+/// Returns the entry for exactly `prefix` among the sorted `entries`, or null.
+const ForwardingEntry* find_forwarding_entry(std::span<const ForwardingEntry> entries,
+                                             const Ipv6Prefix& prefix);
+
 class RouteAggregator {
  public:
   RouteAggregator(Context& context, const LinkLayer& links, const GroupSet& groups,
@@ -39,11 +45,13 @@ class RouteAggregator {
 
   /// Returns whether the next hop towards the coordinator of a group has changed.
   bool update_default_hops(const PermitTable& permits);
-  /// Applies the default hops and the bypasses to `entries`, which are sorted by prefix.
-  std::vector<SelectedRoute> select_routes(std::span<const ForwardingEntry> entries);
-  /// Appends the changes that make the kernel forward as `routes`, which are sorted by prefix.
+  /// Applies the default hops and the bypasses to those of the sorted `entries` that are inside `root`.
+  std::vector<SelectedRoute> select_routes(std::span<const ForwardingEntry> entries,
+                                           const Ipv6Prefix& root = {});
+  /// Appends the changes that make the kernel forward as `routes` inside `root`. See
+  /// PermitTable::list_routes.
   void collect_changes(std::span<const KernelRoute> routes, std::vector<KernelRoute>& replaced_routes,
-                       std::vector<Ipv6Prefix>& removed_routes);
+                       std::vector<Ipv6Prefix>& removed_routes, const Ipv6Prefix& root = {});
   /// Returns whether the entry for `prefix` has yielded to a route to the owner of an enclosing group.
   [[nodiscard]] bool is_bypassed(const Ipv6Prefix& prefix) const {
     return std::ranges::binary_search(bypassed_prefixes_, prefix);

@@ -3,6 +3,8 @@
 #include <boost/container/small_vector.hpp>
 #include <numeric>
 
+#include "routing/subtree.hpp"
+
 namespace vento {
 namespace {
 
@@ -116,7 +118,7 @@ void PermitTable::adopt_routes(std::span<const KernelRoute> routes) {
 }
 
 void PermitTable::select_routes(std::span<const SelectedRoute> routes,
-                                std::span<const Ipv6Prefix> bypassed_prefixes) {
+                                std::span<const Ipv6Prefix> bypassed_prefixes, const Ipv6Prefix& root) {
   const auto deselect_entry = [&](const Ipv6Prefix& prefix, Entry& entry, bool is_stale) {
     if (!entry.is_selected() && (is_stale || entry.drain != Drain::kStale)) return;
     changed_prefixes_.push_back(prefix);
@@ -125,9 +127,9 @@ void PermitTable::select_routes(std::span<const SelectedRoute> routes,
                   : entry.selected.action == Action::kDeliver           ? Drain::kReleased
                                                                         : Drain::kWithdrawn;
     if (std::exchange(entry.selected, {}) != Target{}) entry.selection_time = context_.now;
-    has_changed_routes_ |= entry.installed.action == Action::kDrop;
+    if (entry.installed.action == Action::kDrop) changed_routes_.push_back(prefix);
   };
-  auto item = entries_.begin();
+  auto item = entries_.lower_bound(root);
   for (const auto& [route, is_local, scope, is_optional, is_stale, is_suspect, is_shortcut] : routes) {
     for (; item != entries_.end() && item->first <= route.prefix; ++item) {
       if (item->first == route.prefix && !is_stale) break;
@@ -152,9 +154,10 @@ void PermitTable::select_routes(std::span<const SelectedRoute> routes,
     if (entry.is_copy) entry.next_request_time = {};
     entry.is_obsolete |= was_withdrawn && !is_optional;
     changed_prefixes_.push_back(route.prefix);
-    has_changed_routes_ |= entry.installed.action == Action::kDrop;
+    if (entry.installed.action == Action::kDrop) changed_routes_.push_back(route.prefix);
   }
-  for (; item != entries_.end(); ++item) deselect_entry(item->first, item->second, false);
+  for (; item != entries_.end() && root.contains(item->first); ++item)
+    deselect_entry(item->first, item->second, false);
 }
 
 void PermitTable::copy_permits(const Prefix& active, const Prefix& announced) {
@@ -173,7 +176,7 @@ void PermitTable::copy_permits(const Prefix& active, const Prefix& announced) {
     if (original == entries_.end() && prefix == root)
       original = entries_.find(Prefix{active.network_id}.to_ipv6());
     if (original == entries_.end() || original->second.installed != entry.selected) continue;
-    if (entry.selected.action != Action::kDeliver) install_target(entry, {Action::kDrop});
+    if (entry.selected.action != Action::kDeliver) install_target(prefix, entry, {Action::kDrop});
     entry.has_offered = prefix != root;
     entry.is_copy = true;
     if (!original->second.is_exempt) entry.next_request_time = context_.now + kOfferLifetime;
@@ -258,7 +261,7 @@ void PermitTable::remove_user(const Ipv6Prefix& prefix, Entry& entry, Peer& peer
 void PermitTable::drop_routes(const Peer& peer, bool keeps_exempt) {
   for (auto& [prefix, entry] : entries_) {
     if (entry.installed.peer == &peer && !(keeps_exempt && entry.is_exempt))
-      install_target(entry, {Action::kDrop});
+      install_target(prefix, entry, {Action::kDrop});
   }
 }
 
@@ -268,7 +271,10 @@ void PermitTable::expire_peers() {
     Peer& peer = peers_.at(item.first);
     drop_routes(peer, false);
     for (auto& [prefix, entry] : entries_) {
-      if (entry.selected.peer == &peer) entry.selected = {Action::kDrop};
+      if (entry.selected.peer == &peer) {
+        entry.selected = {Action::kDrop};
+        changed_routes_.push_back(prefix);
+      }
       remove_record(entry.users, peer);
       remove_record(entry.claims, peer);
     }
@@ -325,7 +331,7 @@ void PermitTable::accept_request(const PrefixRank& request, Peer& peer, bool is_
   if (!is_renewal) return;
   user.rank = std::min({user.rank, request.rank - 1, kRankLimit - 1});
   // The packets must keep their next hop when the enclosing route changes.
-  install_target(entry, find_installed_target(request.prefix));
+  install_target(request.prefix, entry, find_installed_target(request.prefix));
 }
 
 void PermitTable::accept_permit(const PrefixRank& permit, Peer& peer) {
@@ -411,14 +417,15 @@ bool PermitTable::has_reached(Instant deadline) {
   return deadline <= context_.now;
 }
 
-bool PermitTable::poll() {
+std::vector<Ipv6Prefix> PermitTable::poll() {
+  if (next_entry_deadline_ <= context_.now) collect_due_entries();
   if (needs_full_update_ || next_update_ <= context_.now ||
       (!changed_prefixes_.empty() && has_exempt_routes())) {
     update_all_entries();
   } else if (!changed_prefixes_.empty()) {
     update_changed_entries();
   }
-  context_.has_reached(next_update_);
+  context_.has_reached(std::min(next_update_, next_entry_deadline_));
   std::erase_if(delayed_confirmations_, [&](const auto& item) {
     if (!neighbors_.contains(item.first)) return true;
     if (must_delay(item.second)) return false;
@@ -426,7 +433,18 @@ bool PermitTable::poll() {
     return true;
   });
   if (is_retirement_delayed_ && !delays_retirement()) context_.request_pass();
-  return std::exchange(has_changed_routes_, false);
+  return list_roots(std::exchange(changed_routes_, {}), entries_.size());
+}
+
+void PermitTable::collect_due_entries() {
+  next_entry_deadline_ = kNever;
+  for (const auto& [prefix, entry] : entries_) {
+    if (entry.deadline <= context_.now) {
+      changed_prefixes_.push_back(prefix);
+    } else {
+      next_entry_deadline_ = std::min(next_entry_deadline_, entry.deadline);
+    }
+  }
 }
 
 bool PermitTable::has_exempt_routes() {
@@ -436,7 +454,7 @@ bool PermitTable::has_exempt_routes() {
 }
 
 void PermitTable::update_all_entries() {
-  next_update_ = kNever;
+  next_update_ = next_entry_deadline_ = kNever;
   expire_peers();
   has_legacy_peer_ = false;
   offer_peers_.clear();
@@ -463,9 +481,8 @@ void PermitTable::update_changed_entries() {
     if (root && root->contains(changed)) continue;
     root = changed;
     Enclosure enclosure;
-    const Prefix prefix = Prefix::from_ipv6(changed).value_or(Prefix{});
-    for (int level = kTopLevel; level > prefix.level; --level) {
-      const auto item = entries_.find(prefix.get_ancestor(level).to_ipv6());
+    for (const Ipv6Prefix& enclosing : list_enclosing_prefixes(changed)) {
+      const auto item = entries_.find(enclosing);
       if (item == entries_.end()) continue;
       Entry& entry = item->second;
       // Such an entry depends on the longer ones, and they on it.
@@ -484,12 +501,17 @@ void PermitTable::update_entries(const Ipv6Prefix& root, const Enclosure& outer,
                                  std::span<Peer* const> new_peers, bool has_exempt) {
   const Peer* hub = find_peer(hub_);
   boost::container::small_vector<Enclosure, kTopLevel + 2> enclosures{outer};
+  const Instant next_full_update = std::exchange(next_update_, kNever);
+  const auto record_deadline = [this](Entry& entry) {
+    entry.deadline = std::exchange(next_update_, kNever);
+    next_entry_deadline_ = std::min(next_entry_deadline_, entry.deadline);
+  };
   for (auto item = entries_.lower_bound(root); item != entries_.end() && root.contains(item->first);) {
     auto& [prefix, entry] = *item;
     awaited_routes_.erase(prefix);
     while (enclosures.size() > 1 && !enclosures.back().prefix->contains(prefix)) enclosures.pop_back();
     if (!kLocatorSpace.contains(prefix)) {
-      install_target(entry, entry.selected);
+      install_target(prefix, entry, entry.selected);
       item = entry.is_selected() ? std::next(item) : entries_.erase(item);
       continue;
     }
@@ -498,6 +520,7 @@ void PermitTable::update_entries(const Ipv6Prefix& root, const Enclosure& outer,
     const Target target = select_target(entry, enclosure);
     approach_target(prefix, entry, target, hub != nullptr && target.peer == hub && !has_users);
     if (target.action == Action::kNone) {
+      record_deadline(entry);
       item = entry.claims.empty() ? entries_.erase(item) : std::next(item);
       continue;
     }
@@ -513,8 +536,10 @@ void PermitTable::update_entries(const Ipv6Prefix& root, const Enclosure& outer,
       }
       offer_permits(prefix, entry, entry.has_offered ? new_peers : offer_peers_);
     }
+    record_deadline(entry);
     enclosures.push_back(enclosure.add_entry(prefix, entry, target));
   }
+  next_update_ = next_full_update;
 }
 
 template <typename Predicate>
@@ -613,15 +638,15 @@ void PermitTable::approach_target(const Ipv6Prefix& prefix, Entry& entry, Target
           ? entry.get_rank(*target.peer) < limit
           : target != Target{Action::kDrop} || entry.installed == target || !awaits_longer_routes(prefix);
   if (is_permitted || is_exempt) {
-    install_target(entry, target);
+    install_target(prefix, entry, target);
     entry.is_exempt = !is_permitted;
   } else if (entry.installed.peer == nullptr) {
-    if (entry.installed.action == Action::kDeliver) install_target(entry, {Action::kDrop});
+    if (entry.installed.action == Action::kDeliver) install_target(prefix, entry, {Action::kDrop});
     // The selection of a new route often changes before its first permit has arrived.
     const auto claim = std::ranges::min_element(entry.claims, {}, &Claim::rank);
     if (claim != entry.claims.end() && claim->rank < limit && entry.is_selected() &&
         find_installed_target(prefix).peer == nullptr)
-      install_target(entry, {Action::kForward, claim->peer});
+      install_target(prefix, entry, {Action::kForward, claim->peer});
   }
   entry.pending_since = entry.installed != target ? std::min(entry.pending_since, context_.now) : kNever;
   entry.is_obsolete &= entry.is_pending();
@@ -641,10 +666,10 @@ void PermitTable::approach_target(const Ipv6Prefix& prefix, Entry& entry, Target
   release_claims(prefix, entry, target.peer);
 }
 
-void PermitTable::install_target(Entry& entry, Target target) {
+void PermitTable::install_target(const Ipv6Prefix& prefix, Entry& entry, Target target) {
   if (std::exchange(entry.installed, target) == target) return;
   entry.is_exempt = false;
-  has_changed_routes_ = true;
+  changed_routes_.push_back(prefix);
 }
 
 void PermitTable::request_permit(const Ipv6Prefix& prefix, Entry& entry, Peer& peer) {
@@ -694,7 +719,7 @@ void PermitTable::yield_to_users(const Ipv6Prefix& prefix, Entry& entry, const P
   if (!has_reached(entry.waiting_since + kDrainTime) || awaits_longer_routes(prefix) ||
       !has_longer_route(prefix, [](const Entry&) { return true; }))
     return;
-  install_target(entry, {Action::kDrop});
+  install_target(prefix, entry, {Action::kDrop});
   entry.is_yielding = true;
   entry.waiting_since = kNever;
   entry.pending_since = std::min(entry.pending_since, context_.now);
@@ -735,11 +760,11 @@ void PermitTable::request_transmission(const Peer& peer, bool is_urgent) {
   }
 }
 
-std::vector<KernelRoute> PermitTable::list_routes() const {
+std::vector<KernelRoute> PermitTable::list_routes(const Ipv6Prefix& root) const {
   std::vector<KernelRoute> routes;
-  routes.reserve(entries_.size());
+  routes.reserve(root.length == 0 ? entries_.size() : kTopLevel + 1);
   Ipv6Prefix outermost{.length = 128};
-  for (const auto& [prefix, entry] : entries_) {
+  const auto append_route = [&](const Ipv6Prefix& prefix, const Entry& entry) {
     if (const Peer* peer = entry.installed.peer) {
       routes.push_back({prefix, peer->address.first, peer->address.second});
     } else if (entry.installed.action == Action::kDrop &&
@@ -747,10 +772,15 @@ std::vector<KernelRoute> PermitTable::list_routes() const {
       // Without an enclosing route, the kernel drops the packets anyway.
       routes.push_back({prefix});
     } else {
-      continue;
+      return;
     }
     if (kLocatorSpace.contains(prefix) && !outermost.contains(prefix)) outermost = prefix;
+  };
+  for (const Ipv6Prefix& prefix : list_enclosing_prefixes(root)) {
+    if (const auto item = entries_.find(prefix); item != entries_.end()) append_route(prefix, item->second);
   }
+  for (auto item = entries_.lower_bound(root); item != entries_.end() && root.contains(item->first); ++item)
+    append_route(item->first, item->second);
   return routes;
 }
 

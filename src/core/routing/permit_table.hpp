@@ -50,10 +50,10 @@ class PermitTable {
 
   /// Takes over the routes that a previous daemon left in the kernel.
   void adopt_routes(std::span<const KernelRoute> routes);
-  /// Replaces the selected routes. The routes to `bypassed_prefixes` have failed, and the enclosing ones
-  /// take their packets at once. Both lists are sorted by prefix.
+  /// Replaces the selected routes inside `root`. The routes to `bypassed_prefixes` have failed, and the
+  /// enclosing ones take their packets at once. Both lists are sorted by prefix.
   void select_routes(std::span<const SelectedRoute> routes,
-                     std::span<const Ipv6Prefix> bypassed_prefixes = {});
+                     std::span<const Ipv6Prefix> bypassed_prefixes = {}, const Ipv6Prefix& root = {});
   /// Call after select_routes, if no packet goes to the `announced` prefix of a group yet. Each new route
   /// inside it drops the packets, and gives the permits of the same route inside `active`. Its next hop does
   /// so too, so all routes of a moving group take one message per link and no request.
@@ -63,10 +63,10 @@ class PermitTable {
   void set_hub(NeighborId neighbor);
   /// Call when a neighbor has gained or lost its interest in the global scope.
   void update_interests() { needs_full_update_ = true; }
-  /// Returns whether list_routes has changed.
-  bool poll();
-  /// Returns the routes that the kernel may have, sorted by prefix.
-  [[nodiscard]] std::vector<KernelRoute> list_routes() const;
+  /// Returns the roots of the subtrees in which list_routes has changed.
+  std::vector<Ipv6Prefix> poll();
+  /// Returns the routes that the kernel may have inside `root`, and those that enclose it, sorted by prefix.
+  [[nodiscard]] std::vector<KernelRoute> list_routes(const Ipv6Prefix& root = {}) const;
 
   void add_neighbor(NeighborId neighbor);
   void remove_neighbor(NeighborId neighbor);
@@ -181,6 +181,8 @@ class PermitTable {
     Instant waiting_since = kNever;
     /// While it yields or `is_copy`, it sends no request before this time.
     Instant next_request_time{};
+    /// When it next changes without an input.
+    Instant deadline = kNever;
     bool is_optional = false;
     /// `installed` is from before a withdrawal, and may lead to a previous holder of the prefix.
     bool is_obsolete = false;
@@ -257,13 +259,16 @@ class PermitTable {
   bool lacks_permit(const Ipv6Prefix& prefix);
   void update_all_entries();
   void update_changed_entries();
+  /// Adds the entries whose deadline has passed to `changed_prefixes_`.
+  void collect_due_entries();
   /// Updates `root` and the longer entries, and offers older routes to `new_peers`. With `has_exempt`, no
   /// enclosing route gives permits. See has_exempt_routes.
   void update_entries(const Ipv6Prefix& root, const Enclosure& outer, std::span<Peer* const> new_peers,
                       bool has_exempt);
   /// Returns whether a route from the time as a leaf could return the packets of a further neighbor.
   bool has_exempt_routes();
-  /// Returns whether `deadline` has passed. If not, the entries are updated when it does.
+  /// Returns whether `deadline` has passed. If not, the entry that is being updated, or else each one, is
+  /// updated when it does.
   bool has_reached(Instant deadline);
   /// Returns whether `predicate` holds for a selected entry inside `prefix`.
   template <typename Predicate>
@@ -278,7 +283,7 @@ class PermitTable {
   /// Returns what `entry` should do now. kNone removes it.
   Target select_target(Entry& entry, const Enclosure& enclosure);
   void approach_target(const Ipv6Prefix& prefix, Entry& entry, Target target, bool is_exempt);
-  void install_target(Entry& entry, Target target);
+  void install_target(const Ipv6Prefix& prefix, Entry& entry, Target target);
   void request_permit(const Ipv6Prefix& prefix, Entry& entry, Peer& peer);
   /// Releases the permits that are neither in use nor from `next_hop`.
   void release_claims(const Ipv6Prefix& prefix, Entry& entry, const Peer* next_hop);
@@ -300,10 +305,12 @@ class PermitTable {
   boost::container::flat_map<NeighborId, Peer*> neighbors_;
   NeighborId hub_ = 0;
   Instant hub_change_time_{};
-  /// When an entry or a peer next changes without an input.
+  /// When all entries are next updated.
   Instant next_update_ = kNever;
-  /// Since the last poll. Unsorted, and with duplicates.
-  std::vector<Ipv6Prefix> changed_prefixes_;
+  /// No Entry::deadline is earlier.
+  Instant next_entry_deadline_ = kNever;
+  /// Of the entries to update, and of the changes of list_routes. Unsorted, and with duplicates.
+  std::vector<Ipv6Prefix> changed_prefixes_, changed_routes_;
   /// Those that may be offered permits, as of the last full update.
   std::vector<Peer*> offer_peers_;
   /// The routes that confirmations wait for, each with the start of that wait.
@@ -311,7 +318,6 @@ class PermitTable {
   std::vector<std::pair<NeighborId, ConfirmedRoutes>> delayed_confirmations_;
   bool has_inherited_routes_ = false;
   bool needs_full_update_ = false;
-  bool has_changed_routes_ = false;
   bool is_retirement_delayed_ = false;
   bool has_legacy_peer_ = false;
 };

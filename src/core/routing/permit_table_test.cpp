@@ -106,7 +106,7 @@ class PermitTableTest : public testing::Test {
     node.table->select_routes(routes, node.bypassed_prefixes);
     if (announced_move) node.table->copy_permits(announced_move->first, announced_move->second);
     node.table->set_hub(get_neighbor(index, node.hub));
-    if (node.table->poll()) node.kernel_routes = node.table->list_routes();
+    if (!node.table->poll().empty()) node.kernel_routes = node.table->list_routes();
     for (auto& [link, queue] : channels) {
       while (const auto batch = link.first == index ? node.table->take_batch(get_neighbor(index, link.second))
                                                     : std::nullopt)

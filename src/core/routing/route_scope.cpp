@@ -605,9 +605,12 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
                                    (cost >= kFallbackCost) == (entry.best->cost >= kFallbackCost) &&
                                    (best->path.size() == 1) == (entry.best->path.size() == 1);
   if (destination.kind <= DestinationKind::kGateway && !has_same_forwarding) ++forwarding_version_;
-  if (destination.kind == DestinationKind::kExport && !has_same_forwarding) ++export_version_;
-  if (destination.kind == DestinationKind::kChild && !has_same_forwarding)
-    changed_children_.set(static_cast<Position>(destination.id));
+  if ((destination.kind <= DestinationKind::kGateway || destination.kind == DestinationKind::kExport) &&
+      !has_same_forwarding) {
+    if (entry.best) changes_.emplace_back(destination, entry.best->value);
+    if (best != nullptr && (!entry.best || entry.best->value != best->value))
+      changes_.emplace_back(destination, best->value);
+  }
   const bool is_origin = best != nullptr && best->next_hop == 0 && is_locator_prefix(destination);
   std::uint32_t origination = entry.best && entry.best->next_hop == 0 ? entry.best->origination : 0;
   // After an increase, the stale paths would be cheaper than any current one.

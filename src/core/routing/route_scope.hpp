@@ -137,6 +137,8 @@ struct ScopeUpdate {
 template <typename Value>
 using NeighborMap = boost::container::flat_map<NeighborId, Value>;
 using PositionSet = std::bitset<1U << 8 * sizeof(Position)>;
+/// Each destination with the `value` of its previous or its new route.
+using RouteChanges = std::vector<std::pair<Destination, std::uint64_t>>;
 
 /// The end of a join backlog sends a message to every neighbor anyway.
 inline void defer_transmission(const Context& context, LinkLayer& links, NeighborId neighbor) {
@@ -247,9 +249,9 @@ class RouteScope {
   /// Appends pending shortcuts to the update of this scope in `updates`, or to a new one.
   void collect_shortcuts(NeighborId neighbor, std::vector<ScopeUpdate>& updates);
   void poll();
-  /// Returns the positions of the children whose next hop, holder or suspicion has changed since the last
-  /// call.
-  PositionSet take_changed_children() { return std::exchange(changed_children_, {}); }
+  /// Returns the children, networks, gateways and exports whose next hop, holder or suspicion has changed
+  /// since the last call. It may repeat one.
+  RouteChanges take_changes() { return std::exchange(changes_, {}); }
   /// Returns the IDs of the networks to which a peer has advertised a path since the last call.
   boost::container::flat_set<std::uint64_t> take_advertised_networks() {
     return std::exchange(advertised_networks_, {});
@@ -297,8 +299,6 @@ class RouteScope {
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
   /// Changes whenever the next hop, holder or suspicion of a child, network or gateway does.
   [[nodiscard]] std::uint64_t get_forwarding_version() const { return forwarding_version_; }
-  /// The same for the exports.
-  [[nodiscard]] std::uint64_t get_export_version() const { return export_version_; }
   /// Changes whenever the next hop, `detail` or Route::is_short of a gateway or a shortcut does.
   [[nodiscard]] std::uint64_t get_shortcut_version() const { return shortcut_version_; }
   [[nodiscard]] bool has_gateway() const { return has_gateway_; }
@@ -419,9 +419,8 @@ class RouteScope {
   std::uint32_t transit_penalty_ = 0;
   std::uint64_t version_ = 0;
   std::uint64_t forwarding_version_ = 0;
-  std::uint64_t export_version_ = 0;
   std::uint64_t shortcut_version_ = 0;
-  PositionSet changed_children_;
+  RouteChanges changes_;
   boost::container::flat_set<std::uint64_t> advertised_networks_;
   bool has_gateway_ = false;
   bool has_outdated_gateway_masks_ = false;

@@ -198,13 +198,13 @@ TEST_F(RouteScopeTest, FailsOverToAnIndependentPath) {
 
 TEST_F(RouteScopeTest, SuspectRouteIsAdvertisedAndUsedUntilThereIsAnother) {
   advertise_path(0, {kOrigin});
-  scope.take_changed_children();
+  scope.take_changes();
   scope.apply_update(peers[0].id, {.routes = {{.destination = kDestination,
                                                .cost = 16,
                                                .value = kOrigin,
                                                .path = {kOrigin},
                                                .is_suspect = true}}});
-  EXPECT_TRUE(scope.take_changed_children().test(kDestination.id));
+  EXPECT_EQ(scope.take_changes().at(0).first, kDestination);
   std::vector<ScopeUpdate> updates;
   std::size_t size = 0;
   scope.collect_updates(peers[1].id, updates, size);
