@@ -308,7 +308,8 @@ bool Gossip::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& upda
   const bool awaits_election = is_returning_hub() && !shared_groups.empty() &&
                                groups_.get_summaries().at(neighbor).is_leaf && !is_voter(neighbor);
   std::size_t size = 0;
-  return !groups_.is_synchronizing() && global_routes.collect_updates(neighbor, updates, size) &&
+  return !groups_.is_synchronizing() && !groups_.get_permits().delays_routes(neighbor) &&
+         global_routes.collect_updates(neighbor, updates, size) &&
          std::ranges::all_of(shared_groups, [&](Membership* group) {
            // The waves of a new root reach a leaf before it has attached, so they could not release these.
            return awaits_election ||

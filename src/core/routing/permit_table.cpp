@@ -403,6 +403,16 @@ bool PermitTable::delays_confirmation(NeighborId neighbor, const ConfirmedRoutes
   return true;
 }
 
+bool PermitTable::delays_routes(NeighborId neighbor) {
+  if (!has_legacy_peer_ || !is_legacy(neighbor)) return false;
+  if (!switching_routes_.empty() &&
+      !context_.has_reached(
+          delayed_peers_.try_emplace(neighbor, context_.now + kRouteHoldTime).first->second))
+    return true;
+  delayed_peers_.erase(neighbor);
+  return false;
+}
+
 bool PermitTable::has_outdated_route() const {
   return std::ranges::any_of(awaited_routes_, [&](const auto& wait) {
     const Entry& entry = entries_.at(wait.first);
@@ -432,6 +442,12 @@ std::vector<Ipv6Prefix> PermitTable::poll() {
     links_.request_transmission(item.first);
     return true;
   });
+  for (auto item = delayed_peers_.begin(); item != delayed_peers_.end();) {
+    const bool is_connected = neighbors_.contains(item->first);
+    if (is_connected && (switching_routes_.empty() || context_.has_reached(item->second)))
+      links_.request_transmission(item->first);
+    item = is_connected && !switching_routes_.empty() ? std::next(item) : delayed_peers_.erase(item);
+  }
   if (is_retirement_delayed_ && !delays_retirement()) context_.request_pass();
   return list_roots(std::exchange(changed_routes_, {}), entries_.size());
 }
@@ -509,6 +525,7 @@ void PermitTable::update_entries(const Ipv6Prefix& root, const Enclosure& outer,
   for (auto item = entries_.lower_bound(root); item != entries_.end() && root.contains(item->first);) {
     auto& [prefix, entry] = *item;
     awaited_routes_.erase(prefix);
+    switching_routes_.erase(prefix);
     while (enclosures.size() > 1 && !enclosures.back().prefix->contains(prefix)) enclosures.pop_back();
     if (!kLocatorSpace.contains(prefix)) {
       install_target(prefix, entry, entry.selected);
@@ -526,6 +543,9 @@ void PermitTable::update_entries(const Ipv6Prefix& root, const Enclosure& outer,
     }
     if (const Instant start = get_wait_start(entry, target, enclosure); start != kNever)
       awaited_routes_[prefix] = start;
+    if (has_legacy_peer_ && entry.is_selected() && entry.is_pending() &&
+        find_installed_target(prefix).peer != nullptr && !has_reached(entry.selection_time + kRouteHoldTime))
+      switching_routes_.insert(prefix);
     ++item;
     const bool has_longer_entry = item != entries_.end() && prefix.contains(item->first);
     if (!has_exempt || !has_longer_entry) {

@@ -13,6 +13,7 @@
 #pragma once
 
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 #include <functional>
 #include <map>
 
@@ -82,6 +83,9 @@ class PermitTable {
   /// Returns whether a message to `neighbor` must not yet confirm that `routes` are installed. If so, a
   /// transmission is requested when that ends.
   bool delays_confirmation(NeighborId neighbor, const ConfirmedRoutes& routes);
+  /// Returns whether `neighbor` must get no routes yet. One with version 0.3.0 uses a route at once, so the
+  /// kernel must not forward by its predecessor any more. If so, a transmission is requested when that ends.
+  bool delays_routes(NeighborId neighbor);
   /// Returns whether the node must stay in its groups, so that their waves wait until it has replaced a route
   /// that may lead to the previous holder of a prefix. If so, a pass is requested when that ends.
   bool delays_retirement();
@@ -316,6 +320,11 @@ class PermitTable {
   /// The routes that confirmations wait for, each with the start of that wait.
   boost::container::flat_map<Ipv6Prefix, Instant> awaited_routes_;
   std::vector<std::pair<NeighborId, ConfirmedRoutes>> delayed_confirmations_;
+  /// Only with a legacy peer: the routes that have just been selected, and wait for a permit to replace
+  /// others.
+  boost::container::flat_set<Ipv6Prefix> switching_routes_;
+  /// The legacy peers that wait for those, each with the end of that wait.
+  boost::container::flat_map<NeighborId, Instant> delayed_peers_;
   bool has_inherited_routes_ = false;
   bool needs_full_update_ = false;
   bool is_retirement_delayed_ = false;
