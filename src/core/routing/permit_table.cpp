@@ -492,74 +492,82 @@ void PermitTable::update_all_entries() {
 
 void PermitTable::update_changed_entries() {
   std::ranges::sort(changed_prefixes_);
-  std::optional<Ipv6Prefix> root;
+  // The latest subtree that was updated as a whole, and the latest changed prefix.
+  std::optional<Ipv6Prefix> root, previous;
   for (const Ipv6Prefix& changed : std::exchange(changed_prefixes_, {})) {
-    if (root && root->contains(changed)) continue;
-    root = changed;
+    if (changed == previous || (root && root->contains(changed))) continue;
+    std::vector<Ipv6Prefix> prefixes = list_enclosing_prefixes(changed);
+    prefixes.push_back(changed);
     Enclosure enclosure;
-    for (const Ipv6Prefix& enclosing : list_enclosing_prefixes(changed)) {
-      const auto item = entries_.find(enclosing);
+    for (const Ipv6Prefix& prefix : prefixes) {
+      const auto item = entries_.find(prefix);
       if (item == entries_.end()) continue;
-      Entry& entry = item->second;
-      // Such an entry depends on the longer ones, and they on it.
-      if (entry.is_pending() || entry.waiting_since != kNever) {
-        root = item->first;
+      const Entry& entry = item->second;
+      // An entry that waits depends on the longer ones.
+      const bool is_due = prefix == changed || ((entry.is_pending() || entry.waiting_since != kNever) &&
+                                                !(previous && prefix.contains(*previous)));
+      if (is_due &&
+          (!has_longer_entry(item) || update_entry(item, enclosure, {}, false) || entry.is_unused())) {
+        update_entries(root.emplace(prefix), enclosure, {}, false);
         break;
       }
-      if (entry.installed.action != Action::kNone)
-        enclosure = enclosure.add_entry(item->first, entry, entry.installed);
+      enclosure = enclosure.add_entry(item->first, entry);
     }
-    update_entries(*root, enclosure, {}, false);
+    previous = changed;
   }
 }
 
 void PermitTable::update_entries(const Ipv6Prefix& root, const Enclosure& outer,
                                  std::span<Peer* const> new_peers, bool has_exempt) {
-  const Peer* hub = find_peer(hub_);
   boost::container::small_vector<Enclosure, kTopLevel + 2> enclosures{outer};
-  const Instant next_full_update = std::exchange(next_update_, kNever);
-  const auto record_deadline = [this](Entry& entry) {
-    entry.deadline = std::exchange(next_update_, kNever);
-    next_entry_deadline_ = std::min(next_entry_deadline_, entry.deadline);
-  };
   for (auto item = entries_.lower_bound(root); item != entries_.end() && root.contains(item->first);) {
-    auto& [prefix, entry] = *item;
-    awaited_routes_.erase(prefix);
-    switching_routes_.erase(prefix);
+    const auto& [prefix, entry] = *item;
     while (enclosures.size() > 1 && !enclosures.back().prefix->contains(prefix)) enclosures.pop_back();
-    if (!kLocatorSpace.contains(prefix)) {
-      install_target(prefix, entry, entry.selected);
-      item = entry.is_selected() ? std::next(item) : entries_.erase(item);
-      continue;
-    }
-    const Enclosure& enclosure = enclosures.back();
-    const bool has_users = enclosure.has_users || !entry.users.empty();
-    const Target target = select_target(entry, enclosure);
-    approach_target(prefix, entry, target, hub != nullptr && target.peer == hub && !has_users);
-    if (target.action == Action::kNone) {
-      record_deadline(entry);
-      item = entry.claims.empty() ? entries_.erase(item) : std::next(item);
-      continue;
-    }
+    update_entry(item, enclosures.back(), new_peers, has_exempt);
+    if (entry.outcome.target.action != Action::kNone)
+      enclosures.push_back(enclosures.back().add_entry(prefix, entry));
+    item = entry.is_unused() ? entries_.erase(item) : std::next(item);
+  }
+}
+
+bool PermitTable::has_longer_entry(Entries::iterator item) const {
+  return item->first.length < 128 && std::next(item) != entries_.end() &&
+         item->first.contains(std::next(item)->first);
+}
+
+bool PermitTable::update_entry(Entries::iterator item, const Enclosure& enclosure,
+                               std::span<Peer* const> new_peers, bool has_exempt) {
+  auto& [prefix, entry] = *item;
+  if (!kLocatorSpace.contains(prefix)) {
+    install_target(prefix, entry, entry.selected);
+    return false;
+  }
+  awaited_routes_.erase(prefix);
+  switching_routes_.erase(prefix);
+  const Instant next_full_update = std::exchange(next_update_, kNever);
+  const Target target = select_target(entry, enclosure);
+  const bool is_exempt = target.peer != nullptr && hub_ != 0 && target.peer->neighbor == hub_ &&
+                         !enclosure.has_users && entry.users.empty();
+  approach_target(prefix, entry, target, is_exempt);
+  if (target.action != Action::kNone) {
     if (const Instant start = get_wait_start(entry, target, enclosure); start != kNever)
       awaited_routes_[prefix] = start;
     if (has_legacy_peer_ && entry.is_selected() && entry.is_pending() &&
         find_installed_target(prefix).peer != nullptr && !has_reached(entry.selection_time + kRouteHoldTime))
       switching_routes_.insert(prefix);
-    ++item;
-    const bool has_longer_entry = item != entries_.end() && prefix.contains(item->first);
-    if (!has_exempt || !has_longer_entry) {
+    if (!has_exempt || !has_longer_entry(item)) {
       answer_requests(prefix, entry);
-      if (has_longer_entry && target.peer != nullptr) {
+      if (target.peer != nullptr && has_longer_entry(item)) {
         yield_to_users(prefix, entry, *target.peer);
         answer_requests(prefix, entry);
       }
       offer_permits(prefix, entry, entry.has_offered ? new_peers : offer_peers_);
     }
-    record_deadline(entry);
-    enclosures.push_back(enclosure.add_entry(prefix, entry, target));
   }
-  next_update_ = next_full_update;
+  entry.deadline = std::exchange(next_update_, next_full_update);
+  next_entry_deadline_ = std::min(next_entry_deadline_, entry.deadline);
+  const Outcome outcome{target, entry.installed, entry.selection_time, !entry.users.empty()};
+  return std::exchange(entry.outcome, outcome) != outcome;
 }
 
 template <typename Predicate>

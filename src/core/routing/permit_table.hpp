@@ -167,11 +167,22 @@ class PermitTable {
     kBypassed,   ///< Its packets take the next hop of the enclosing route.
   };
 
+  /// What the longer entries depend on.
+  struct Outcome {
+    Target target, installed;
+    Instant selection_time{};
+    bool has_users = false;
+
+    bool operator==(const Outcome&) const = default;
+  };
+
   struct Entry {
     /// kNone if the entry exists only for its users or claims.
     Target selected;
     /// With kNone, the packets take the enclosing route.
     Target installed;
+    /// Of the latest update.
+    Outcome outcome;
     std::vector<Claim> claims;
     std::vector<User> users;
     GroupId scope = 0;
@@ -203,6 +214,10 @@ class PermitTable {
 
     [[nodiscard]] bool is_selected() const { return selected.action != Action::kNone; }
     [[nodiscard]] bool is_pending() const { return pending_since != kNever; }
+    /// Returns whether the entry can be removed after an update.
+    [[nodiscard]] bool is_unused() const {
+      return !is_selected() && outcome.target.action == Action::kNone && claims.empty();
+    }
     /// Returns whether a user waits for a permit that the installed route cannot give.
     [[nodiscard]] bool blocks_user() const;
     /// Returns the rank of the permit from `peer`, or kInfiniteRank.
@@ -230,13 +245,15 @@ class PermitTable {
     [[nodiscard]] bool is_newer_than(const Entry& inner) const {
       return entry != nullptr && entry->is_selected() && entry->selection_time > inner.selection_time;
     }
-    [[nodiscard]] Enclosure add_entry(const Ipv6Prefix& inner_prefix, const Entry& inner,
-                                      Target inner_target) const {
-      return {&inner_prefix, &inner, inner_target,
+    [[nodiscard]] Enclosure add_entry(const Ipv6Prefix& inner_prefix, const Entry& inner) const {
+      if (inner.outcome.target.action == Action::kNone) return *this;
+      return {&inner_prefix, &inner, inner.outcome.target,
               inner.installed.action != Action::kNone ? inner.installed : installed,
               has_users || !inner.users.empty()};
     }
   };
+
+  using Entries = std::map<Ipv6Prefix, Entry>;
 
   Peer& add_peer(const PeerAddress& address);
   [[nodiscard]] Peer* find_peer(NeighborId neighbor) const;
@@ -269,6 +286,10 @@ class PermitTable {
   /// enclosing route gives permits. See has_exempt_routes.
   void update_entries(const Ipv6Prefix& root, const Enclosure& outer, std::span<Peer* const> new_peers,
                       bool has_exempt);
+  /// The same for one entry, which it does not remove. Returns whether its Outcome has changed.
+  bool update_entry(Entries::iterator item, const Enclosure& enclosure, std::span<Peer* const> new_peers,
+                    bool has_exempt);
+  [[nodiscard]] bool has_longer_entry(Entries::iterator item) const;
   /// Returns whether a route from the time as a leaf could return the packets of a further neighbor.
   bool has_exempt_routes();
   /// Returns whether `deadline` has passed. If not, the entry that is being updated, or else each one, is
@@ -304,7 +325,7 @@ class PermitTable {
   Context& context_;
   LinkLayer& links_;
   OfferFilter is_interested_;
-  std::map<Ipv6Prefix, Entry> entries_;
+  Entries entries_;
   std::map<PeerAddress, Peer> peers_;
   boost::container::flat_map<NeighborId, Peer*> neighbors_;
   NeighborId hub_ = 0;

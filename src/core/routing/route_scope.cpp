@@ -252,7 +252,7 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
   is_synchronized_ |= update.is_complete;
   peer->second.is_synchronized |= update.is_complete;
   for (const std::uint32_t origination : update.ended_originations) {
-    if (!contains(ended_originations_, origination))
+    if (!ended_originations_.contains(origination))
       end_origination(origination, find_candidate(origination), neighbor);
   }
   if (update.requests_refresh) {
@@ -426,7 +426,7 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     // link.
     if ((candidate.is_overlapping || (is_export && is_yielding_)) && metric >= kSuspectMetric) continue;
     if (is_current ? metric > selected_metric : metric >= std::min(selected_metric, switch_metric)) continue;
-    if (!is_current && contains(ended_originations_, candidate.origination)) continue;
+    if (!is_current && ended_originations_.contains(candidate.origination)) continue;
     if (candidate.value != entry.feasible_value && is_fixed_prefix_route(candidate) &&
         metric >= get_gateway_switch_metric(entry))
       continue;
@@ -496,7 +496,7 @@ bool RouteScope::has_worsened(const Entry& entry) const {
 
 bool RouteScope::is_explained_by_failure(const Entry& entry) const {
   // An origin raises its cost when a failure has split its group, which ends its origination.
-  if (entry.best->next_hop == 0 || contains(ended_originations_, entry.best->origination)) return true;
+  if (entry.best->next_hop == 0 || ended_originations_.contains(entry.best->origination)) return true;
   Path path = entry.best->path;
   path.insert(path.begin(), context_.self);
   return failed_links_.is_affected(context_.now, path);
@@ -516,7 +516,7 @@ Duration RouteScope::record_loss(const Entry& entry) {
   const Destination destination = entry.best->destination;
   // A link that has just failed, or an origin that has ended, is no sign that stale paths keep returning.
   const bool is_cause_known = context_.now < entry.failure_expiry ||
-                              contains(ended_originations_, entry.best->origination) ||
+                              ended_originations_.contains(entry.best->origination) ||
                               entry.best->next_hop == 0;
   std::erase_if(losses_, [&](const Loss& loss) {
     return loss.expiry <= context_.now || (is_cause_known && loss.destination == destination);
@@ -542,12 +542,13 @@ const Route* RouteScope::find_candidate(std::uint32_t origination) const {
 }
 
 void RouteScope::end_origination(std::uint32_t origination, const Route* route, NeighborId source) {
-  if (origination == 0 || contains(ended_originations_, origination)) return;
-  const auto append_origination = [&](std::vector<std::uint32_t>& list, std::size_t limit) {
-    if (list.size() == limit) list.erase(list.begin());
-    list.push_back(origination);
-  };
-  append_origination(ended_originations_, kMaxRememberedOriginations);
+  if (origination == 0 || ended_originations_.contains(origination)) return;
+  if (origination_history_.size() == kMaxRememberedOriginations) {
+    ended_originations_.erase(origination_history_.front());
+    origination_history_.erase(origination_history_.begin());
+  }
+  origination_history_.push_back(origination);
+  ended_originations_.insert(origination);
   if (route == nullptr) return;
   const Route* best = find_route(route->destination);
   const bool is_selected = best != nullptr && best->origination == origination;
@@ -557,8 +558,10 @@ void RouteScope::end_origination(std::uint32_t origination, const Route* route, 
         route->destination > kLegacyDestination
             ? needs_route(peer, *route)
             : peer.export_filter == ExportFilter::kAll || (is_selected && needs_route(peer, *route));
-    if (may_have_path && neighbor != source)
-      append_origination(peer.ended_originations, kMaxUnsentOriginations);
+    if (!may_have_path || neighbor == source) continue;
+    std::vector<std::uint32_t>& unsent = peer.ended_originations;
+    if (unsent.size() == kMaxUnsentOriginations) unsent.erase(unsent.begin());
+    unsent.push_back(origination);
   }
 }
 
@@ -621,7 +624,7 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
     entry.best = std::move(replacement);
     if (is_origin) entry.best->origination = origination;
   } else {
-    entry.is_released = contains(ended_originations_, entry.best->origination);
+    entry.is_released = ended_originations_.contains(entry.best->origination);
     entry.best.reset();
   }
   if (destination.kind == DestinationKind::kVoter) select_coordinator();

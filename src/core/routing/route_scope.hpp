@@ -410,8 +410,9 @@ class RouteScope {
   FailedLinks failed_links_;
   /// When Peer::drained_exports are due.
   Instant drain_end_ = kNever;
-  /// The latest, oldest first.
-  std::vector<std::uint32_t> ended_originations_;
+  /// The latest that have ended, and the same with the oldest first.
+  boost::container::flat_set<std::uint32_t> ended_originations_;
+  std::vector<std::uint32_t> origination_history_;
   NeighborMap<Peer> peers_;
 
   std::uint32_t last_query_ = 0;
