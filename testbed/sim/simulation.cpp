@@ -4,6 +4,7 @@
 
 #include "scenario/json_field.hpp"
 #include "sim/control_meter.hpp"
+#include "sim/permit_monitor.hpp"
 #include "sim/state_dump.hpp"
 
 namespace vento::sim {
@@ -40,6 +41,7 @@ Simulation::Simulation(RunInput input) : input_(std::move(input)) {
   mesh_.get_recorder().add_observer([this](const RecordEntry& entry) {
     checker_.add_entry(entry);
     slot_monitor_.add_entry(entry);
+    has_changed_routes_ |= std::holds_alternative<RouteEntry>(entry.body);
   });
 }
 
@@ -74,8 +76,16 @@ Report Simulation::run_scenario() {
 bool Simulation::run_step(Duration end_time) {
   mesh_.run_until(std::min(mesh_.get_time() + kProgressInterval, end_time));
   check_freed_slots();
+  check_permits();
   progress_ = checker_.get_progress();
   return progress_.settled && progress_.moving_count == 0;
+}
+
+void Simulation::check_permits() {
+  constexpr std::size_t kMaxNodeCount = 500;
+  if (!std::exchange(has_changed_routes_, false) || mesh_.get_hosts().size() > kMaxNodeCount) return;
+  if (const std::string violation = find_permit_violation(collect_hops(mesh_)); !violation.empty())
+    throw RunFailure("invalid_permit", fmt::format("at {} s, {}", to_seconds(mesh_.get_time()), violation));
 }
 
 void Simulation::run_cold_start() {

@@ -41,6 +41,7 @@ class Simulation {
   void run_cold_start();
   void run_events();
   void check_freed_slots() const;
+  void check_permits();
   bool should_continue(Duration time_zero);
 
   RunInput input_;
@@ -49,6 +50,8 @@ class Simulation {
   Mesh mesh_{input_};
   Traffic traffic_{mesh_, input_.settings.seed};
   Progress progress_;
+  /// Since the last step.
+  bool has_changed_routes_ = false;
   std::optional<Duration> time_zero_;
   std::function<void()> end_handler_;
 };

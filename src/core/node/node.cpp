@@ -15,6 +15,7 @@
 #include "node/bootstrap.hpp"
 #include "node/status_builder.hpp"
 #include "node/trust_service.hpp"
+#include "routing/permit_table.hpp"
 #include "topology/path_tracer.hpp"
 #include "topology/topology_collector.hpp"
 
@@ -367,6 +368,12 @@ NodeStatus Node::get_status() const {
   describe_committees(parts.committees, parts.groups, status);
   return status;
 }
+
+std::vector<PermittedHop> Node::list_permitted_hops() const {
+  return components_->groups.get_permits().list_hops();
+}
+
+Incarnation Node::get_incarnation() const { return components_->context.self; }
 
 std::vector<RouteStatus> Node::get_routes() const {
   std::vector<RouteStatus> routes;

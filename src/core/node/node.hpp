@@ -20,6 +20,7 @@ class Directory;
 struct HostReport;
 class NameService;
 class PathTracer;
+struct PermittedHop;
 class TopologyCollector;
 class TrustService;
 
@@ -99,6 +100,8 @@ class Node {
   [[nodiscard]] std::uint64_t get_gateway_version() const;
   [[nodiscard]] NodeStatus get_status() const;
   [[nodiscard]] std::vector<RouteStatus> get_routes() const;
+  [[nodiscard]] std::vector<PermittedHop> list_permitted_hops() const;
+  [[nodiscard]] Incarnation get_incarnation() const;
 
  private:
   class Components;

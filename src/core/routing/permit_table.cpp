@@ -788,6 +788,21 @@ void PermitTable::request_transmission(const Peer& peer, bool is_urgent) {
   }
 }
 
+std::vector<PermittedHop> PermitTable::list_hops() const {
+  std::vector<PermittedHop> hops;
+  for (const auto& [prefix, entry] : entries_) {
+    if (const Peer* peer = entry.installed.peer) {
+      const Rank rank = entry.get_rank(*peer);
+      const bool is_connected = peer->state == PeerState::kConnected;
+      hops.push_back({prefix, is_connected ? links_.get_neighbor(peer->neighbor).incarnation : 0, rank,
+                      (peer->has_history || !is_connected) && rank >= entry.get_lowest_permit()});
+    } else if (entry.installed.action != Action::kNone) {
+      hops.push_back({prefix, 0, kLegacyRank});
+    }
+  }
+  return hops;
+}
+
 std::vector<KernelRoute> PermitTable::list_routes(const Ipv6Prefix& root) const {
   std::vector<KernelRoute> routes;
   routes.reserve(root.length == 0 ? entries_.size() : kTopLevel + 1);

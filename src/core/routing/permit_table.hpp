@@ -20,6 +20,7 @@
 #include "link/link_layer.hpp"
 #include "protocol/context.hpp"
 #include "routing/permit_batch.hpp"
+#include "routing/permitted_hop.hpp"
 #include "routing/selected_route.hpp"
 
 namespace vento {
@@ -68,6 +69,8 @@ class PermitTable {
   std::vector<Ipv6Prefix> poll();
   /// Returns the routes that the kernel may have inside `root`, and those that enclose it, sorted by prefix.
   [[nodiscard]] std::vector<KernelRoute> list_routes(const Ipv6Prefix& root = {}) const;
+  /// Sorted by prefix.
+  [[nodiscard]] std::vector<PermittedHop> list_hops() const;
 
   void add_neighbor(NeighborId neighbor);
   void remove_neighbor(NeighborId neighbor);
