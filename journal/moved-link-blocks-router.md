@@ -8,4 +8,4 @@
 
 **Fix.** Only a restarting daemon uses the report, and only for its first 5 s. It keeps those paths, and selects among them afterwards. A neighbor forgets the predecessor after 4 s.
 
-**Test.** `PreviousDaemon.PathsThroughItAreIgnoredOnlyShortlyAfterARestart`.
+**Test.** `PreviousDaemon.PathsThroughItAreIgnoredOnlyShortlyAfterAStart`.

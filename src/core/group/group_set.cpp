@@ -69,7 +69,8 @@ void GroupSet::accept_former_memberships(FormerMemberships memberships) {
   };
   if (!former_memberships_ || get_rank(*former_memberships_) < get_rank(memberships))
     former_memberships_ = std::move(memberships);
-  if (is_synchronizing()) set_previous_self(context_, *this, former_memberships_->incarnation);
+  if (context_.now < context_.start_time + kStartupPeriod)
+    set_previous_self(context_, *this, former_memberships_->incarnation);
 }
 
 void GroupSet::update_standing(Membership& group, bool default_value) const {
