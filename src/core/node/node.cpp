@@ -370,7 +370,13 @@ NodeStatus Node::get_status() const {
 }
 
 std::vector<PermittedHop> Node::list_permitted_hops() const {
-  return components_->groups.get_permits().list_hops();
+  std::vector<PermittedHop> hops = components_->groups.get_permits().list_hops();
+  // A stall may have outlasted the permits, and the daemon has yet to notice that its adjacencies have ended.
+  if (const Instant stall_end = components_->daemon.stall_recovery_end;
+      stall_end > components_->context.start_time && components_->context.now < stall_end + kRepairHoldTime) {
+    for (PermittedHop& hop : hops) hop.next_hop = 0;
+  }
+  return hops;
 }
 
 Incarnation Node::get_incarnation() const { return components_->context.self; }

@@ -191,6 +191,23 @@ TEST_F(PermitTableTest, ANewRouteNeedsNoRequest) {
   EXPECT_EQ(walk_routes(1), kLocal);
 }
 
+TEST_F(PermitTableTest, Version030GetsARouteOnlyOnceItsPredecessorIsReplaced) {
+  makes_offers = false;
+  connect_nodes({{0, 2}, {1, 2}, {1, 3}, {3, 0}});
+  PermitTable& table = *nodes[1].table;
+  const NeighborId legacy_neighbor = get_neighbor(1, 2);
+  table.handle_batch(legacy_neighbor, std::nullopt);
+  install_path(kLocator, {3, 0});
+  select_route(1, kLocator, 2);
+  EXPECT_FALSE(table.delays_routes(legacy_neighbor));
+  select_route(1, kLocator, 3);
+  EXPECT_TRUE(table.delays_routes(legacy_neighbor));
+  EXPECT_FALSE(table.delays_routes(get_neighbor(1, 3)));
+  deliver_batches();
+  EXPECT_EQ(get_next_hop(1), 3);
+  EXPECT_FALSE(table.delays_routes(legacy_neighbor));
+}
+
 TEST_F(PermitTableTest, AReversalLosesNoPacketAndWaitsForNoUser) {
   connect_nodes({{0, 1}, {1, 2}, {2, 3}, {3, 4}, {4, 0}, {1, 5}});
   install_path(kLocator, {2, 1, 0});
