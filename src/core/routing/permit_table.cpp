@@ -414,9 +414,11 @@ bool PermitTable::delays_routes(NeighborId neighbor) {
 }
 
 bool PermitTable::has_outdated_route() const {
-  return std::ranges::any_of(awaited_routes_, [&](const auto& wait) {
-    const Entry& entry = entries_.at(wait.first);
-    return entry.is_selected() && entry.installed.action != Action::kNone;
+  return std::ranges::any_of(entries_, [&](const auto& item) {
+    const Entry& entry = item.second;
+    return entry.is_selected()
+               ? entry.installed.action != Action::kNone && awaited_routes_.contains(item.first)
+               : entry.drain == Drain::kReleased && entry.installed.action == Action::kDrop;
   });
 }
 
