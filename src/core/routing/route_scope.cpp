@@ -794,7 +794,9 @@ void RouteScope::collect_shortcuts(NeighborId neighbor, std::vector<ScopeUpdate>
 }
 
 void RouteScope::update_gateway_masks() {
-  const std::vector<const Route*> gateways = list_routes(DestinationKind::kGateway);
+  std::vector<const Route*> gateways = list_routes(DestinationKind::kGateway);
+  // The origin of a RebootNotice may be no gateway.
+  std::erase_if(gateways, [](const Route* route) { return route->destination.id == route->value; });
   has_gateway_ = !gateways.empty();
   NeighborMap<std::uint64_t> masks;
   for (const Route* route : gateways) {
