@@ -241,6 +241,7 @@ void Resolver::handle_reboot(const RebootNotice& notice) {
   Entry& entry = found->second;
   start_lookup(entry, notice.locator);
   entry.lookup->is_hint_current = true;
+  if (!entry.packets.empty()) return;
   const auto count = std::clamp<std::uint32_t>(notice.correspondent_count, 1, kMaxCorrespondents);
   entry.lookup->attempt_count = 0;
   entry.lookup->answer_delay = kRecoverySpacing * count / 3;

@@ -30,6 +30,8 @@ constexpr int kRetryDivisor = 20;
 constexpr int kFirstStandbyFactor = 12;
 /// They also wait for about this long per other client, so that they follow a burst of new sessions.
 constexpr Duration kFirstStandbySpacing = 500ms;
+/// Fewer clients neither make a gateway late nor fill a slow link.
+constexpr std::uint32_t kMinCrowdSize = 32;
 /// The nearest alternatives are in every search, and the others take turns.
 constexpr std::size_t kNearestAlternativeCount = 2;
 
@@ -171,6 +173,7 @@ std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
 std::vector<GatewayId> GatewaySelector::list_eligible_gateways(Instant now, const Input& input) const {
   std::vector<GatewayId> ids = candidates_;
   std::erase(ids, gateway_);
+  if (std::max(client_count_, input.max_client_count) < kMinCrowdSize) return ids;
   // Near gateways may be slow because all clients of a failed one arrive at once. Those clients give up in
   // turn.
   if (failure_time_ != kNever &&

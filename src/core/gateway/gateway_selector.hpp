@@ -53,6 +53,8 @@ class GatewaySelector {
     bool is_first_contact = false;
     /// Of the offers.
     std::map<GatewayId, std::uint32_t> costs;
+    /// The highest load that a gateway announces.
+    std::uint32_t max_client_count = 0;
   };
 
   struct FormerGateway {
@@ -135,8 +137,8 @@ class GatewaySelector {
   bool handle_refusal(Instant now, bool is_temporary);
   [[nodiscard]] bool is_former_gateway_usable(Instant now) const;
   void clear_suspicion();
-  /// Returns the other candidates, nearest first. It omits the distant ones while a near one may still
-  /// answer.
+  /// Returns the other candidates, nearest first. In a crowd it omits the distant ones while a near one may
+  /// still answer.
   [[nodiscard]] std::vector<GatewayId> list_eligible_gateways(Instant now, const Input& input) const;
   std::vector<GatewayId> list_probe_targets(Instant now, const Input& input);
   /// Returns those of the eligible `ids` to probe.

@@ -103,6 +103,7 @@ TEST_F(GatewaySelectorTest, LeavesASilentGatewayWithoutAnOfferAlthoughTheAnswers
 TEST_F(GatewaySelectorTest, AsksAGatewayBehindASlowLinkOnlyAfterTheNearOnesHaveFailed) {
   input.candidates = {1, 2, 3};
   input.costs = {{1, 20}, {2, 40}, {3, 540}};
+  input.max_client_count = 300;
   accepting = {3};
   run_for(10s);
   EXPECT_EQ(request_counts[3], 0);
@@ -113,8 +114,17 @@ TEST_F(GatewaySelectorTest, AsksAGatewayBehindASlowLinkOnlyAfterTheNearOnesHaveF
 TEST_F(GatewaySelectorTest, TakesAGatewayBehindASlowLinkAtOnceIfTheNearOnesRefuse) {
   input.candidates = {1, 2, 3};
   input.costs = {{1, 20}, {2, 40}, {3, 540}};
+  input.max_client_count = 300;
   accepting = {3};
   refusing = {2};
+  run_for(2s);
+  EXPECT_EQ(selector.get_gateway(), 3U);
+}
+
+TEST_F(GatewaySelectorTest, OneOfFewClientsTakesAGatewayBehindASlowLinkAtOnce) {
+  input.candidates = {1, 2, 3};
+  input.costs = {{1, 20}, {2, 40}, {3, 540}};
+  accepting = {3};
   run_for(2s);
   EXPECT_EQ(selector.get_gateway(), 3U);
 }

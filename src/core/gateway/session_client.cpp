@@ -49,6 +49,9 @@ GatewaySelector::Input SessionClient::make_selector_input(Instant now, const Tra
   route_deadline_ = view.routed_gateway || view.candidates.empty()
                         ? kNever
                         : std::min(route_deadline_, now + kDefaultRouteTimeout);
+  std::uint32_t max_client_count = 0;
+  for (const auto& [id, details] : details_)
+    max_client_count = std::max(max_client_count, details.client_count);
   return {.candidates = view.candidates,
           .hidden_gateways = std::move(hidden_gateways),
           .routed_gateway = view.routed_gateway,
@@ -62,7 +65,8 @@ GatewaySelector::Input SessionClient::make_selector_input(Instant now, const Tra
                    view.epochs[selector_.get_former_gateway().id],
           .is_first_contact = details_.contains(selector_.get_gateway()) &&
                               std::ranges::count(unresolved_ids_, selector_.get_gateway()) != 0,
-          .costs = view.costs};
+          .costs = view.costs,
+          .max_client_count = max_client_count};
 }
 
 void SessionClient::poll(Instant now, const ClientInput& input, GatewayView view) {
