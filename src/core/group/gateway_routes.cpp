@@ -189,9 +189,9 @@ GatewayId find_prefix_origin(const RouteScope& scope, const Ipv6Prefix& prefix) 
 
 bool is_gateway_route_allowed(const Route& route,
                               const std::function<bool(GatewayId, const Ipv6Prefix&)>& allows_prefix) {
-  if (is_reboot_route(route)) return true;
   if (is_details_route(route))
     return allows_prefix(route.value, {}) || allows_prefix(route.value, kIpv4Space);
+  if (is_reboot_route(route)) return true;
   if (is_offer(route))
     return allows_prefix(route.value,
                          route.destination.id < kOfferDestinationCount ? Ipv6Prefix{} : kIpv4Space);
