@@ -53,6 +53,7 @@ class Revoker {
   void revoke_leaf() {
     const NodeId id = derive_key_id(draw_node(1, 1)->get_directory().get_signer().get_record().public_key);
     revoked_nodes_.insert(drawn_index_);
+    fmt::print("revoking node {}\n", mesh_.get_scenario().nodes[drawn_index_].id);
     TrustStore& store = draw_node(1, SIZE_MAX)->get_trust_service().get_store();
     const Statement list = get_model_authority().sign_revocations({id}, store.list_statements()).at(0);
     mesh_.get_host(drawn_index_).run_command([&](Node&) { store.add_statement(list.bytes); });
@@ -120,6 +121,10 @@ int run_benchmark(const std::vector<std::string>& arguments) {
   const Report report = simulation.run_scenario();
   for (const char* key : {"passed", "reachable_s", "settled_s", "undelivered_packet_count"})
     fmt::print("{} {}\n", key, report.value(key, Report()).dump());
+  // The checker takes a revoked leaf for a connected one.
+  for (const auto& [name, promise] : report.at("promises").items()) {
+    for (const Report& violation : promise.at("violations")) fmt::print("{}: {}\n", name, violation.dump());
+  }
   return 0;
 }
 
