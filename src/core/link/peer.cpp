@@ -420,9 +420,10 @@ void Peer::send_challenge(Instant now, std::vector<Packet>& packets) {
     fields.handshake.echoed_token = 0;
   const Ipv6Address& destination = attempt_->uses_multicast ? kLinkMulticastGroup : key_.second;
   if (context_.local.has_certificate()) {
-    context_.local.send_introduction(*interface_, destination, fields, packets,
-                                     context_.local.keyring->introduce_in_challenge(admission),
-                                     admission.keys ? &admission.keys->send_key : nullptr);
+    context_.local.send_introduction(
+        *interface_, destination, fields, packets,
+        context_.local.keyring->introduce_in_challenge(admission, fields.handshake.echoed_token != 0),
+        admission.keys ? &admission.keys->send_key : nullptr);
   } else {
     context_.local.send_packet(*interface_, destination, fields, packets);
   }

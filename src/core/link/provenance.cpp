@@ -45,7 +45,9 @@ class ProvenanceCheck {
     const Introduction introduction = decode_introduction();
     if (!introduction.revocation_list.empty())
       keyring_.receive_revocation(now, sender_.first, introduction.revocation_list);
-    const Credentials credentials{keyring_.admit_certificate(now, sender_.first, introduction),
+    const Credentials credentials{introduction.certificate.empty()
+                                      ? keyring_.find_admission(introduction.key_id)
+                                      : keyring_.admit_certificate(now, sender_.first, introduction),
                                   introduction.refusal};
     if (introduction.has_proof && has_pair_tag(credentials.admission.keys.get(), get_proven_part()))
       return {Proof::kCertifiedKey, credentials};

@@ -156,7 +156,7 @@ void Keyring::receive_revocation(Instant now, InterfaceIndex interface, ByteSpan
     limiter.take_token(now);
 }
 
-Introduction Keyring::introduce_in_challenge(const Admission& receiver) const {
+Introduction Keyring::introduce_in_challenge(const Admission& receiver, bool has_echo) const {
   Introduction introduction{.key_id = key_id_, .refusal = receiver.fault};
   // The routers behind a revoked one can learn of that only from it.
   const NodeId revoked_id = is_revoked() ? key_id_ : receiver.key_id;
@@ -164,8 +164,9 @@ Introduction Keyring::introduce_in_challenge(const Admission& receiver) const {
     introduction.revocation_list = store_.find_revocation(revoked_id)->bytes;
     return introduction;
   }
-  introduction.certificate = certificate_;
   introduction.has_proof = receiver.keys != nullptr;
+  if (receiver.keys && !has_echo) return introduction;
+  introduction.certificate = certificate_;
   if (const auto peer = peers_.find(receiver.key_id); receiver.keys && peer != peers_.end())
     introduction.ticket = peer->second.ticket;
   return introduction;

@@ -93,7 +93,9 @@ class Keyring {
   void receive_revocation(Instant now, InterfaceIndex interface, ByteSpan list);
 
   [[nodiscard]] Introduction introduce_in_hello() const { return {.key_id = key_id_}; }
-  [[nodiscard]] Introduction introduce_in_challenge(const Admission& receiver) const;
+  /// A challenge that `has_echo` can open a session. The others are short if the receiver is known, because a
+  /// hub that returns finds several of each leaf in its socket.
+  [[nodiscard]] Introduction introduce_in_challenge(const Admission& receiver, bool has_echo = true) const;
   /// Has a ticket and the hello key if `receiver` has keys.
   Introduction introduce_to_neighbor(const Admission& receiver);
   /// Keeps the ticket of a neighbor's `introduction`, and returns its hello key. Returns no value unless the
