@@ -36,6 +36,9 @@ their tokens expired, and the hub replaced 224 of its 600 new adjacencies in one
 The hub is saturated in all of these. Seed 1 had 7.4 before the change too, so the change removed the replaced adjacencies and a third of the bytes, and not the time. Without the gateway's clients, certificates added 0.2 to 0.4 s to 3.6 to 5.2 s (six pairs of runs).
 That is about 200,000 instructions per leaf: six blocks of BLAKE2b, larger challenges, and the message with the ticket.
 
+Challenges with a certificate and a ticket are three times as large. A hub that returned after 10 s found about 7,000 packets of its leaves in the first 0.5 s, and its socket dropped 900 to 1,500.
+Omitting both from challenges without an echo changed `reachable_s` from 6.0, 5.5 and 8.9 to 6.8, 4.2 and 6.4 s, which is within the spread of those runs. The target of 3 s is missed with the shared key too.
+
 ## Revocations
 
 | Option | For 1,000 revocations | Verdict |
