@@ -176,16 +176,16 @@ void Mover::accept_grant(const SlotReply& reply, bool had_refusal) {
   // A node's first locator has no predecessor to keep. A new group must be routed before it takes children.
   const bool is_first = holder_.level == 0 && holder_.state.find_binding(BindingState::kActive) == nullptr;
   // A delayed node is admitted long after the last topology change, when every locator has to be routed.
+  const bool is_late_join = had_refusal || context_.now - groups_.get_new_neighbor_time() >
+                                               (groups_.is_waiting_for_hub() ? kMaxJoinTime : kMoveTimeout);
   // A restarted node that gets another slot keeps its inherited locator until the new one is routed.
-  const bool is_late_join = had_refusal ||
-                            context_.now - groups_.get_new_neighbor_time() >
-                                (groups_.is_waiting_for_hub() ? kMaxJoinTime : kMoveTimeout) ||
-                            (groups_.has_inherited_locators() && request.operation != Operation::kReclaim);
-  const bool is_immediate = is_first && !is_late_join && !reply.is_group_moving;
+  const bool is_immediate = is_first && !is_late_join && !reply.is_group_moving &&
+                            (!groups_.has_inherited_locators() || request.operation == Operation::kReclaim);
   skips_confirmation_ =
       !reply.is_group_moving &&
-      (holder_.level == 0 ? !is_late_join && groups_.is_waiting_for_hub() && groups_.is_alone()
-                          : order_.purpose == GroupPurpose::kUnroutedJoiners);
+      (holder_.level == 0
+           ? !is_late_join && (is_first || (groups_.is_waiting_for_hub() && groups_.is_alone()))
+           : order_.purpose == GroupPurpose::kUnroutedJoiners);
   order_.destination = request.group;
   unrouted_grant_ = reply.is_position_unrouted ? reply.grant : 0;
   const bool is_split_repair =
@@ -259,11 +259,16 @@ void Mover::poll_announcement() {
     early_confirm_wave_ = start_confirm_wave();
   const bool is_notified =
       (confirms_early || state_ >= State::kConfirm) && notifier_.poll(holder_.state, holder_.level);
-  if (state_ == State::kConfirm && (skips_confirmation_ || run_wave(binding->parent, binding->parent)))
+  const bool skips_confirmation =
+      skips_confirmation_ && (holder_.level > 0 || !groups_.has_inherited_locators());
+  // A node that has lost its inherited locators meanwhile joins as one that had none.
+  const bool is_first = skips_confirmation && holder_.level == 0 &&
+                        holder_.state.find_binding(BindingState::kActive) == nullptr;
+  if (state_ == State::kConfirm && (skips_confirmation || run_wave(binding->parent, binding->parent)))
     enter_state(State::kNotify);
   const bool can_switch = state_ == State::kNotify && !has_failed &&
                           ((is_notified && (can_prefer(destination) || context_.has_reached(deadline_))) ||
-                           is_notification_overdue() || is_drain_due());
+                           is_first || is_notification_overdue() || is_drain_due());
   // Members that keep stalling delay each wave. They get the new prefix with the view.
   if (can_switch || (is_last_resort && is_notification_overdue())) {
     if (!can_switch) drain_guard_.repeat_notification();
