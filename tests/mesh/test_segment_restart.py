@@ -1,11 +1,9 @@
 """Simulates a restart of all daemons on a chain of shared segments with a long round trip."""
 
 import json
-import re
 import subprocess
 from itertools import combinations
 
-from known_issues import expect_known_issue, mark_known_issue
 from vento_lab import get_program_path
 
 SEGMENT_SIZE = 12
@@ -42,18 +40,5 @@ def test_traffic_returns_in_time_on_fast_segments(tmp_path):
     assert list(list_violations(tmp_path, range(1, 4), 7, delay_ms=30, rate_kbit=20000)) == []
 
 
-OUTAGE_PATTERN = "stable address.*for over 12 s"
-ROUTE_FAILURE_PATTERN = "loops|lost its route"
-MAX_OUTAGE_COUNT = 6
-
-
-@mark_known_issue(
-    "after a joint restart on slow segments, a stable address is out for over 12 s, or a route is lost",
-    is_intermittent=True,
-)
 def test_traffic_returns_in_time_on_slow_segments(tmp_path):
-    messages = list(list_violations(tmp_path, range(1, 25), 4, delay_ms=25, rate_kbit=1000, loss_percent=2))
-    assert all(re.search(f"{OUTAGE_PATTERN}|{ROUTE_FAILURE_PATTERN}", message) for message in messages)
-    assert sum(bool(re.search(OUTAGE_PATTERN, message)) for message in messages) <= MAX_OUTAGE_COUNT
-    with expect_known_issue():
-        assert messages == []
+    assert list(list_violations(tmp_path, range(1, 25), 4, delay_ms=25, rate_kbit=1000, loss_percent=2)) == []
