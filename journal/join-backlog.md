@@ -109,3 +109,32 @@ Without that Confirm, with a plan from 17 leaves on, and with a group of its own
 - **A hub that is the gateway of its 600 leaves** had admitted about 520 of them after 20 s, against all after 3 s without sessions. We expect that the sessions and lookups of the admitted leaves take its CPU, but did not profile it.
 - **The campaign kind `slow-cpus` fails** 3 of 100 fresh seeds, so it is not in `tools/run-campaign`. In all three, a flood on a segment whose stations all hear each other fills the queue of 512 frames, which drops up to three
   user packets. The pacer counts bytes, and such a flood is many small frames.
+
+## Third round
+
+Simulated, one run each, with 600 leaves and a hub of 400 MIPS unless the row says otherwise. The [first voters](voters-of-a-filling-group.md) cost as much as the saved round trips gained.
+
+| `reachable_s` | `29eb2dc` | Now | Target |
+|---|--:|--:|--:|
+| After 10 s | 5.0 | 4.2 | 3 |
+| After 30 to 40 s, one and three seeds | 3.7 | 3.7 to 3.9 | 3 |
+| The hub is their gateway, and 360 leaves send | About 520 admitted after 20 s, in an earlier run | 8.8; Internet p99 12.3 | 3 |
+| 40 MIPS | | None admitted after 45 s; adjacencies are lost | 30 |
+| 2,000 leaves | | None admitted after 30 s; 56,000 packets dropped at the socket in 13 s | 4 times the instructions |
+| 29 leaves on a segment, without a CPU limit | | 1.6, without a violation | |
+
+The gain after 10 s came with the same day's changes to the link layer. The rows for 40 MIPS and 2,000 leaves were measured before those.
+
+A waiting leaf that had a route to the gateway searched for it about once a second, and got each change of that route. Withholding all routes from such leaves took the gateway's return from 12.9 to 10.5 s,
+but made an ordinary return 0.45 s slower. We did not find out why. Withholding only the gateways gave 8.8 s, and no such loss.
+
+What stands in the way:
+
+- **Packets without a message.** In a return the hub sent 8,854 packets, 4,656 of them probes, acknowledgments and handshakes. A send costs 52,000 instructions, of which 30,000 are the kernel's search of one route per interface.
+  With 2,000 interfaces it costs 122,000. The rest of the profile is flat: the largest function outside the link layer has 12%.
+- **The idle load.** By the simulator's costs, 600 idle stub links and their probers take about 25 MIPS, and 2,000 about 140. A hub of 40 MIPS has little left for admissions, which cost about 2.5 million instructions each.
+- **Sessions.** A gateway opens about 60 a second, so 360 homes add 6 s.
+- **Handshakes are not windowed.** With 2,000 leaves, all adjacencies begin at once, their packets overflow the socket, and hundreds of links look marginal. **The next step** is to begin a handshake only while few leaves
+  wait. A hub that returns after 10 s must be exempt until it has heard its voters, or the window would deadlock.
+- **Links of 256 kbit/s.** Three hubs returned among 1,000 nodes with flows. All were reachable after 28 s, with violations, and 15 networks remained after 45 s. With `29eb2dc` the same scenario took 3.6 s and settled after 32 s,
+  with other violations. In the slow run each quorum round of the root took about 4 s, already before the return, so requests for slots were withdrawn just before their grants.

@@ -45,3 +45,20 @@ Loop-free routing and the lookup queue made these worse than in 0.3.0. A dump of
 | The same with seeds 101 to 124 | 24 | 1 | 0 |
 
 The promotion is deleted. All 45 routers still renumber, as they do with 0.3.0.
+
+## The last outages
+
+Three of 64 simulated restarts still had an outage of over 12 s. We expected the time from the restart to the first locator to be the cause. In the run that we traced, the stable flow had not worked
+before the restart either. The destination published its record five times in 8 s, and no copy arrived: 4 kB waited between the two busiest routers, and left at 400 B/s. Floods of voter routes borrowed from the segment's budget,
+which kept that neighbor's own bucket empty, and publications could not borrow.
+
+Once they could, more restarts collapsed in another way. The founder's neighbors had their grants, but waited in Confirm because of their inherited locators, which they removed 0.2 s later.
+After 5 s without a locator they abandoned the grants, and 27 nodes founded networks.
+
+| **Simulated** restarts; each row adds to the previous one | Seeds | Outage over 12 s | Longest outage of a stable address, s |
+|---|--:|--:|--:|
+| Before | 64 | 3 | 13.3 |
+| Publications borrow | 64 | 1 | 30.8 |
+| A node whose inherited locators are gone switches at once | 72 | 0 | 10.9 |
+
+The test is no longer an expected failure.
