@@ -21,3 +21,8 @@ One 32-core host cannot answer them. 300 daemons with the lab take about 6 cores
 
 3. Does the repair below remove the one-node networks at full size? The shared machine simulates 6,000 nodes too slowly to reach the repair.
 4. How do 1,000 real homes with LANs share two gateways (`bench/run-gateways`)? Their daemons queue on global kernel locks, which stalls all other work on a host.
+
+## Questions for the second real run
+
+5. With gateway shortcuts, overflow groups and the repair below, which violations remain, and does the mesh recover within 125 s?
+6. Is the peak reference merge now clean on real daemons, and what has it gained? Old and new run alternately on 20 of the same machines, while the others simulate five seeds.
