@@ -43,12 +43,4 @@ Real merges of 5 + 8 daemons lost none of 10,800 pings each, with all upgraded a
 - A pair of a member and an outsider still costs a record, and can hold the drain.
 - Each home renews its session after its own move and its gateway's, because an idle one has no directory entry to translate.
 
-## The rest of the directory's targets
-
-| Target | State |
-|---|---|
-| Local lookups use under 2% of a bridge | Not changed: 1.5 to 2.0% in [lookup-queues.md](lookup-queues.md). Searching the nearest groups first is not built |
-| A first packet in 3 and 6 round trips | Not measured |
-| A server with 6,000 correspondents at 10% | Met by a gateway with as many, whose sessions come on top ([busy-gateways.md](busy-gateways.md)) |
-| They reach it within 3 s of a reboot | Not changed. That leaves 200,000 instructions each, and an exchange with its two routes costs more by estimate. Only 1,024 are published. The others now confirm up to five times less often, so they depend on ICMPv6 errors |
-| One search for names and addresses | Not built. A name needs a reply from every group to be unique or unknown, and an address needs none |
+The directory's other targets are in [directory-targets.md](directory-targets.md).

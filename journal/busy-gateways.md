@@ -52,17 +52,11 @@ All three were changed together. In the next two such runs, on a build with othe
 
 ## Open
 
-- A first contact costs about 5 million instructions, half of them the agreement. 6,000 homes that start together take a gateway over a minute.
+[late-gateways.md](late-gateways.md) continues with the cost of a first contact, the power cut and the remaining targets.
+
 - A hub that is also the gateway of its 600 leaves admits them slowly after its return, since their first contacts compete with their joins.
-- First IPv6 packets still follow the hop-by-hop route, so `max-clients` does not stop them. An idle home could install its tunnel route from the announced locator.
-- After a long outage, a new offer is probed with the failed gateway's backoff. Simulated `gateways` seed 7500007 has links that lose 64 to 80%, and five homes changed 19 to 22 s after the offer.
-  Restarting the backoff at each new offer made four of them earlier, but the seed still failed. That change is not merged.
-- The factor by which an answer stretches the directory's intervals is outside its tag. A member on the path can raise it to 5.
-- The simulator has not run a gateway with thousands of homes.
 
 ## Later runs
 
 In a later full-size run, one gateway was nearest to about 1,100 homes and stayed at 99% for 14 s. The others stayed under 92%, and about 450 homes seem to have moved to them.
 One real home beside 1,600 emulated ones failed over in 1.3 and 1.4 s, and in 1.6 s with 0.3.0 (one run each). It kept its flows through a restart of that gateway's daemon.
-
-Next: a cheaper first contact, and a first choice that uses the announced load.
