@@ -25,6 +25,8 @@ byte committed_revocations;
 byte plain_grants;         /* Was sent a grant without the revocation. */
 byte revoking_grants;      /* Was sent a grant with the revocation. */
 byte bound;                /* Has a binding whose lease has not ended. */
+byte uncommitted_bindings; /* Has published its binding, which a new coordinator would lack. */
+byte orphaned;             /* Its new coordinator lacks the binding, so no message names that slot any more. */
 byte usable_views;         /* Has published its binding in a view without the revocation. */
 byte confirmations_sent;
 byte confirmations_received;
@@ -77,22 +79,24 @@ inline grant_slot() {
   fi
 }
 
-/* A group commits the binding and the revocations of the reply in one round. */
+/* A group publishes the binding and the revocations of the reply at once, and commits both in one round. */
 inline accept_grant() {
   working_revocations = working_revocations | (revoking_grants & BIT(_pid));
   forget_grant();
   ADD(bound, _pid);
   if
-  :: _pid < GROUP_COUNT && HAS(working_revocations, _pid) -> ADD(committed_revocations, _pid)
   :: _pid < GROUP_COUNT && !HAS(working_revocations, _pid) -> ADD(usable_views, _pid)
   :: else
-  fi
+  fi;
+  uncommitted_bindings = uncommitted_bindings | (BIT(_pid) & (BIT(GROUP_COUNT) - 1))
 }
 
 inline forget_grant() {
   REMOVE(plain_grants, _pid);
   REMOVE(revoking_grants, _pid);
   REMOVE(usable_views, _pid);
+  REMOVE(uncommitted_bindings, _pid);
+  REMOVE(orphaned, _pid);
   REMOVE(bound, _pid)
 }
 
@@ -113,7 +117,7 @@ inline expire_slot() {
 
 /* The last step is an expiry at a deposed coordinator, while the holder renews at the successor. */
 #define HOLDER_STEPS \
-  :: d_step { _pid != 0 && !HAS(bound | plain_grants | revoking_grants, _pid) -> grant_slot() } \
+  :: d_step { _pid != 0 && !HAS(bound | orphaned | plain_grants | revoking_grants, _pid) -> grant_slot() } \
   :: d_step { HAS(plain_grants | revoking_grants, _pid) -> accept_grant() } \
   :: d_step { HAS(confirmations_sent & working_slots, _pid) -> ADD(confirmations_received, _pid) } \
   :: d_step { HAS(committed_slots, _pid) -> expire_slot() } \
@@ -125,13 +129,22 @@ end:
   HOLDER_STEPS
   :: d_step { _pid == 0 || HAS(committed_revocations, 0) -> ADD(working_revocations, _pid) }
   :: d_step { HAS(working_revocations, _pid) -> ADD(committed_revocations, _pid) }
-  :: d_step { HAS(bound, _pid) && HAS_REVOKED && IS_CONFIRMED -> ADD(confirmations_sent, _pid) }
+  :: d_step { HAS(uncommitted_bindings, _pid) ->
+       REMOVE(uncommitted_bindings, _pid);
+       committed_revocations = committed_revocations | (working_revocations & BIT(_pid)) }
+  :: d_step { HAS(bound & ~uncommitted_bindings, _pid) && HAS_REVOKED && IS_CONFIRMED -> ADD(confirmations_sent, _pid) }
+#ifdef WITHDRAWS_PUBLISHED_GRANT
+  :: d_step { HAS(orphaned, _pid) -> free_slot() }
+#endif
   :: d_step { _pid == 0 && HAS_REVOKED && IS_CONFIRMED ->
        is_released = true;
        assert(installed == 0);
        REPORT_WITNESS(HAS(confirmations_received, 1) && HAS(confirmations_received, GROUP_COUNT)) }
   /* A new coordinator starts from the committed table and has no confirmations. */
   :: d_step {
+       orphaned = orphaned | (uncommitted_bindings & BIT(_pid));
+       bound = bound & ~orphaned;
+       REMOVE(uncommitted_bindings, _pid);
        working_slots = working_slots | (committed_slots & CHILDREN);
        working_revocations = working_revocations & (committed_revocations | ~BIT(_pid));
        confirmations_received = confirmations_received & ~CHILDREN }

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "sim/simulation.hpp"
+#include "sim/test_walk.hpp"
 
 namespace vento::sim {
 namespace {
@@ -9,17 +10,6 @@ namespace {
 constexpr NodeIndex kTownHub = 0;
 constexpr NodeIndex kVillageHub = 8;
 constexpr NodeIndex kMember = 13;
-
-bool can_reach(Mesh& mesh, NodeIndex node, const Ipv6Address& address) {
-  for (std::size_t hop_count = 0; hop_count < mesh.get_hosts().size(); ++hop_count) {
-    const ModelKernel& kernel = mesh.get_host(node).get_kernel();
-    if (kernel.has_address(address)) return true;
-    const InterfaceIndex index = kernel.find_output_interface(address);
-    if (index == 0) return false;
-    node = mesh.get_network().get_port(node, index).peer;
-  }
-  return false;
-}
 
 class CutOffMember : public testing::TestWithParam<std::uint64_t> {};
 

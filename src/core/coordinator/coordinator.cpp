@@ -5,6 +5,24 @@
 #include "base/invariant.hpp"
 
 namespace vento {
+namespace {
+
+/// Returns whether `next` only announces a granted slot, or only prefers the announced one of `committed`.
+/// The members may act on that before the quorum round ends. A successor that lacks the step repeats the
+/// switch, or never names the grant, whose slot then expires.
+bool is_move_step(HolderState committed, const HolderState& next) {
+  const Binding* announced = next.find_binding(BindingState::kAnnounced);
+  if (committed.find_binding(BindingState::kAnnounced) != nullptr) {
+    committed.prefer_announced_binding();
+  } else if (announced != nullptr && !announced->is_root()) {
+    committed.add_binding(*announced);
+  } else {
+    return false;
+  }
+  return committed.bindings == next.bindings;
+}
+
+}  // namespace
 
 Coordinator::Coordinator(const Services& services, CoordinatorHost& host, CommitteeMember& member,
                          const Membership& group, SlotTable table)
@@ -83,10 +101,16 @@ void Coordinator::poll_state_machines(bool is_shutting_down) {
   if (round_ && replica_.is_committed()) finish_round(*std::exchange(round_, std::nullopt));
   allocator_.poll();
   split_detector_.poll(committed_table_);
+  const bool is_ahead = is_move_step(committed_table_.holder, table_.holder);
+  if (is_ahead || table_.holder == committed_table_.holder) published_holder_ = table_.holder;
   // After a publication, the derived state of the group is out of date until the next pass.
   if (!publisher_.offer_view(build_view()) && !table_.is_closed) {
-    if (table_.holder == committed_table_.holder && (!round_ || round_->table.holder == table_.holder))
+    if (is_ahead) {
+      mover_.poll(split_detector_.get_awaited_counts());
+    } else if (table_.holder == committed_table_.holder &&
+               (!round_ || round_->table.holder == table_.holder)) {
       poll_holder();
+    }
     redirect_requests();
     if (!split_detector_.is_undecided()) {
       planner_.poll();
@@ -248,7 +272,7 @@ std::map<Position, VoterManager::Child> Coordinator::list_children(GroupId id) c
 
 GroupView Coordinator::build_view() const {
   GroupView view{.id = group_.id,
-                 .holder = committed_table_.holder,
+                 .holder = published_holder_,
                  .node_count = split_detector_.get_counts().reachable,
                  .free_slot_count = static_cast<std::uint16_t>(allocator_.count_free_slots()),
                  .is_sparse = is_sparse(),

@@ -83,6 +83,8 @@ class Coordinator {
   std::uint64_t term_;
   SlotTable table_;
   SlotTable committed_table_;
+  /// The bindings of the view: the committed ones, or one step of a move ahead of them.
+  HolderState published_holder_ = table_.holder;
   std::optional<Round> round_;
   /// Only the coordinator that sealed the root binding founds the parent, so that it is founded at most once.
   bool must_found_parent_ = false;

@@ -28,6 +28,11 @@ void HolderState::change_state(BindingState from, BindingState to) {
   std::ranges::stable_sort(bindings, {}, &Binding::state);
 }
 
+void HolderState::prefer_announced_binding() {
+  change_state(BindingState::kActive, BindingState::kDraining);
+  change_state(BindingState::kAnnounced, BindingState::kActive);
+}
+
 void HolderState::record_revocation(GrantId grant) {
   if (revoked_grants.size() < kMaxRecordedRevocations && !contains(revoked_grants, grant))
     revoked_grants.push_back(grant);

@@ -66,6 +66,8 @@ struct HolderState {
   void add_binding(const Binding& binding);
   /// Gives every binding in the state `from` the state `to`.
   void change_state(BindingState from, BindingState to);
+  /// Makes the announced binding the active one, whose predecessor drains.
+  void prefer_announced_binding();
   /// Adds `grant` to `revoked_grants`, unless that has kMaxRecordedRevocations entries.
   void record_revocation(GrantId grant);
   /// Adds all of `grants` to `revoked_grants`. Adds none and returns false if that exceeds kMaxRevokedGrants.

@@ -16,9 +16,11 @@ bool awaits_activation(const DaemonState& daemon, const WaveRequest& request) {
   return daemon.is_activation_pending && (request.kind == WaveKind::kSwitch || is_announcement(request));
 }
 
-/// Returns whether the result of `request` allows the removal of a locator, and so has to cover every node.
+/// Returns whether the result of `request` allows the removal of a locator or of its routes, and so has to
+/// cover every node.
 bool needs_all_answers(const WaveRequest& request) {
-  return request.kind == WaveKind::kSwitch || request.kind == WaveKind::kNetworkChange;
+  return request.kind == WaveKind::kSwitch || request.kind == WaveKind::kNetworkChange ||
+         (request.kind == WaveKind::kBarrier && request.required_group == 0);
 }
 
 /// Returns whether this node is in a child that has switched from `group` to another parent. The reports of
@@ -128,6 +130,7 @@ void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
     WaveResult& total = found->second.result;
     total.has_failed |= result.has_failed;
     total.has_established_member |= result.has_established_member;
+    total.has_reached_coordinator |= result.has_reached_coordinator;
     total.holder_count += result.holder_count;
     total.former_holder_count += result.former_holder_count;
     total.joiner_count += result.joiner_count;
@@ -278,7 +281,7 @@ void Waves::skip_silent_neighbors(Wave& wave) {
     if (links_.is_silent(neighbor)) {
       wave.neighbors.erase(neighbor);
       if (wave.request.kind == WaveKind::kNetworkChange ||
-          (wave.request.kind == WaveKind::kSwitch && is_only_next_hop(neighbor)))
+          (needs_all_answers(wave.request) && is_only_next_hop(neighbor)))
         wave.late_neighbors.insert(neighbor);
     } else {
       context_.schedule_pass(kWaveSuspicionTimeout / 4);
@@ -321,6 +324,10 @@ void Waves::forward_wave(Wave& wave) {
   const NeighborSet senders = std::exchange(wave.neighbors, {});
   wave.is_forwarded = true;
   const Membership* group = groups_.find_group(wave.request.group);
+  if (group != nullptr && wave.request.ends_at_coordinator) {
+    forward_to_coordinator(wave, group->routes, senders);
+    return;
+  }
   if (group != nullptr && wave.request.kind == WaveKind::kCount) {
     if (group->is_detour) return;
     const bool is_counted = group->is_holder() && !is_leaving_group(groups_, *group);
@@ -337,6 +344,17 @@ void Waves::forward_wave(Wave& wave) {
   // So do those of the holder. Without them, the wave would take long paths around the members that are late.
   if (const Membership* holder = groups_.find_group(wave.request.holder))
     forward_to_peers(wave, holder->routes, senders, true);
+}
+
+void Waves::forward_to_coordinator(Wave& wave, const RouteScope& scope, const NeighborSet& senders) {
+  const Route* coordinator = scope.find_coordinator();
+  if (coordinator == nullptr) return;
+  const NeighborId next_hop = coordinator->next_hop;
+  wave.result.has_reached_coordinator = next_hop == 0;
+  // Version 0.3.0 would flood the wave, and drop that flag.
+  if (next_hop != 0 && !senders.contains(next_hop) && !groups_.get_permits().is_legacy(next_hop) &&
+      enqueue_request(next_hop, wave.request))
+    wave.neighbors.insert(next_hop);
 }
 
 void Waves::poll_network_wave(Wave& wave) {

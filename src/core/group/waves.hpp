@@ -8,7 +8,7 @@
 //
 // A wave does not wait for a silent neighbor that has been suspect for kWaveSuspicionTimeout. It reaches that
 // node over any other link. In a large group, some link is always between its failure and the end of its
-// adjacency. The result of a kSwitch or kNetworkChange wave is then *provisional*. A final one follows once
+// adjacency. A result that allows a removal is then *provisional*. A final one follows once
 // the neighbor has answered or is lost.
 //
 // A wave that exceeds a memory limit fails, at once or by its timeout. No limit makes it succeed.
@@ -79,9 +79,12 @@ struct WaveRequest {
   /// In a merge. The mover's members reach the destination by the route to its network, so they answer
   /// without the routes of `required_group`.
   bool is_merge = false;
+  /// The wave follows only the route to the coordinator of `group`, where the default hops of the other
+  /// members end.
+  bool ends_at_coordinator = false;
 
   VENTO_FIELDS(id, group, kind, required_group, holder, position, change.old_network, change.new_network, age,
-               kReservedField, kReservedField, skips_stubs, is_merge)
+               kReservedField, kReservedField, skips_stubs, is_merge, ends_at_coordinator)
 };
 
 struct WaveResult {
@@ -98,11 +101,13 @@ struct WaveResult {
   std::uint32_t joiner_count = 0;
   /// Some node has not applied the wave yet, and a second result follows.
   bool is_provisional = false;
+  /// For WaveRequest::ends_at_coordinator.
+  bool has_reached_coordinator = false;
   /// Not on the wire. The result is sent only once these routes are installed.
   std::optional<ConfirmedRoutes> routes;
 
   VENTO_FIELDS(id, has_failed, contacts, has_established_member, kReservedField, holder_count,
-               former_holder_count, joiner_count, is_provisional)
+               former_holder_count, joiner_count, is_provisional, has_reached_coordinator)
 };
 
 struct WaveBatch {
@@ -184,6 +189,7 @@ class Waves {
   /// Applies a wave that has no group, and forwards it once this node has the route.
   void poll_network_wave(Wave& wave);
   void forward_to_peers(Wave& wave, const RouteScope& scope, const NeighborSet& senders, bool skips_stubs);
+  void forward_to_coordinator(Wave& wave, const RouteScope& scope, const NeighborSet& senders);
   void resume_stubs();
   void forward_wave(Wave& wave);
   void skip_silent_neighbors(Wave& wave);

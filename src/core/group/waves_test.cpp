@@ -302,6 +302,40 @@ TEST_F(WavesTest, WaitsOnlyBrieflyForASuspectNeighborThatIsSilent) {
   EXPECT_FALSE(poll_result(true, 1ms).value().has_failed);
 }
 
+TEST_F(WavesTest, ARemovalIsProvisionalWhileASilentNeighborIsTheOnlyNextHopToAChild) {
+  groups.find_group(7)->routes.apply_update(neighbor, {.routes = {{{DestinationKind::kChild, 2}, 0, 41}}});
+  network.set_loss(100);
+  network.run_until(10s, [&] { return links.is_silent(neighbor); });
+  waves.set_suspect(neighbor, true);
+  context.now += kWaveSuspicionTimeout;
+  waves.poll();
+  EXPECT_TRUE(waves.take_result(wave).value().is_provisional);
+  acknowledge_wave();
+  EXPECT_FALSE(waves.take_result(wave).value().is_provisional);
+}
+
+TEST_F(WavesTest, AWaveToTheCoordinatorReportsOnlyAnArrivalThere) {
+  RouteScope& routes = groups.find_group(7)->routes;
+  const auto start_wave = [&] {
+    wave = waves.start_wave({.group = 7, .ends_at_coordinator = true});
+    waves.poll();
+  };
+  start_wave();
+  EXPECT_FALSE(waves.take_result(wave).value().has_reached_coordinator) << "the group has none";
+
+  const Destination remote_voter{DestinationKind::kVoter, 41};
+  routes.apply_update(neighbor, {.routes = {{remote_voter, 0, VoterState{1}.to_value()}}});
+  start_wave();
+  EXPECT_FALSE(waves.take_result(wave));
+  acknowledge_wave();
+  EXPECT_FALSE(waves.take_result(wave).value().has_reached_coordinator)
+      << "the next hop had the wave already";
+
+  routes.set_origin({{DestinationKind::kVoter, context.self}, 0, VoterState{2}.to_value()}, true);
+  start_wave();
+  EXPECT_TRUE(waves.take_result(wave).value().has_reached_coordinator);
+}
+
 TEST_F(WavesTest, ACountIncludesThisHolderAndEndsAtADetour) {
   Membership& group = *groups.find_group(7);
   group.holder_time = context.now - 1s;

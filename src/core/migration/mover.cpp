@@ -38,11 +38,15 @@ bool Mover::can_start() const {
 
 void Mover::poll(NodeCounts counts) {
   if (holder_.state.find_binding(BindingState::kRemoving) != nullptr) poll_removal();
-  if (state_ == State::kIdle && holder_.state.find_binding(BindingState::kAnnounced) != nullptr) {
+  if (const Binding* announced = holder_.state.find_binding(BindingState::kAnnounced);
+      state_ == State::kIdle && announced != nullptr) {
+    is_merge_ = announced->reason == MoveReason::kMerge;
+    order_.reason = announced->reason;
     enter_state(State::kAttach);
   } else if (state_ == State::kIdle && drain_state_ == DrainState::kNone &&
              holder_.state.find_binding(BindingState::kDraining) != nullptr) {
     drain_guard_.repeat_notification();
+    confirms_coordinator_ = holder_.state.bindings.front().reason == MoveReason::kMerge;
     enter_state(State::kSwitch);
   }
   if (pending_order_) {
@@ -188,8 +192,12 @@ void Mover::accept_grant(const SlotReply& reply, bool had_refusal) {
            : order_.purpose == GroupPurpose::kUnroutedJoiners);
   order_.destination = request.group;
   unrouted_grant_ = reply.is_position_unrouted ? reply.grant : 0;
+  // The holder of a split repair has no network.
+  is_merge_ = order_.reason == MoveReason::kMerge && request.network.id != 0;
+  confirms_coordinator_ =
+      is_merge_ && reply.is_position_unrouted && !skips_confirmation_ && holder_.level > 0;
   const bool is_split_repair =
-      order_.reason == MoveReason::kSplit || (order_.reason == MoveReason::kMerge && !is_merging());
+      order_.reason == MoveReason::kSplit || (order_.reason == MoveReason::kMerge && !is_merge_);
   holder_.state.add_binding({.parent = request.group,
                              .position = reply.position,
                              .grant = reply.grant,
@@ -198,7 +206,7 @@ void Mover::accept_grant(const SlotReply& reply, bool had_refusal) {
                              .deadline = reply.send_time + reply.lease_duration,
                              .cause = is_split_repair ? get_split_link() : order_.cause});
   // User traffic starts to fill the link of a merge only after the commit.
-  const Duration base_timeout = is_merging() ? 3 * kMoveTimeout : kMoveTimeout;
+  const Duration base_timeout = is_merge_ ? 3 * kMoveTimeout : kMoveTimeout;
   move_timeout_ = std::min(base_timeout + 8 * (context_.now - reply.send_time), 4 * kMoveTimeout);
   enter_state(is_immediate ? State::kIdle : State::kAttach);
 }
@@ -254,9 +262,9 @@ void Mover::poll_announcement() {
     enter_state(State::kAnnounce);
   if (state_ == State::kAnnounce && run_wave(holder_.id, binding->parent)) enter_state(State::kConfirm);
   // In a merge, the round trip over the new link overlaps the members' kernel updates.
-  const bool confirms_early = state_ == State::kAnnounce && is_merging();
+  const bool confirms_early = state_ == State::kAnnounce && is_merge_;
   if (confirms_early && !skips_confirmation_ && early_confirm_wave_ == 0)
-    early_confirm_wave_ = start_confirm_wave();
+    early_confirm_wave_ = start_confirm_wave(BindingState::kAnnounced);
   const bool is_notified =
       (confirms_early || state_ >= State::kConfirm) && notifier_.poll(holder_.state, holder_.level);
   const bool skips_confirmation =
@@ -273,8 +281,7 @@ void Mover::poll_announcement() {
   if (can_switch || (is_last_resort && is_notification_overdue())) {
     if (!can_switch) drain_guard_.repeat_notification();
     drain_guard_.adopt_notification(notifier_);
-    holder_.state.change_state(BindingState::kActive, BindingState::kDraining);
-    holder_.state.change_state(BindingState::kAnnounced, BindingState::kActive);
+    holder_.state.prefer_announced_binding();
     enter_state(State::kSwitch);
   }
 }
@@ -354,14 +361,9 @@ Duration Mover::get_drain_time() const {
   const Duration transit_time = std::min(context_.now - grant_time_, kDrainTime);
   if (!drain_guard_.has_established_member()) return kStartupDrainTime + transit_time;
   // The old prefix of a split repair competes with the other part's.
-  if (!is_merging()) return kDrainTime + transit_time;
+  if (!is_merge_) return kDrainTime + transit_time;
   // Only the packets of the last correspondents are still in flight at the end of a slow Switch wave.
   return std::max(kMergeDrainTime - (context_.now - state_time_), kDrainTime) + transit_time;
-}
-
-// The holder of a split repair has no network.
-bool Mover::is_merging() const {
-  return order_.reason == MoveReason::kMerge && acquirer_.get_request().network.id != 0;
 }
 
 bool Mover::is_block_move() const {
@@ -369,11 +371,12 @@ bool Mover::is_block_move() const {
   const bool is_rearranging = order_.reason == MoveReason::kMigrationPath ||
                               order_.reason == MoveReason::kDivision ||
                               order_.reason == MoveReason::kCoalescing;
-  return ((holder_.level > 0 && is_merging()) || (holder_.level > 1 && is_rearranging)) &&
+  return ((holder_.level > 0 && is_merge_) || (holder_.level > 1 && is_rearranging)) &&
          context_.now >= context_.start_time + kStartupPeriod;
 }
 
 void Mover::poll_drain(std::uint32_t lost_count) {
+  const bool is_confirmed = poll_full_confirmation();
   if (drain_state_ == DrainState::kNone) return;
   if (!drain_guard_.poll(lost_count)) {
     drain_state_ = DrainState::kWaiting;
@@ -385,7 +388,7 @@ void Mover::poll_drain(std::uint32_t lost_count) {
     drain_state_ = DrainState::kDraining;
     drain_start_ = context_.now - kKernelUpdateTime;
   }
-  if (!context_.has_reached(drain_start_ + drain_time_)) return;
+  if (!context_.has_reached(drain_start_ + drain_time_) || !is_confirmed) return;
   // Exports keep a locator in a failed group reachable. Otherwise an old one may be the only one that works.
   const Ancestry ancestry = groups_.get_ancestry(holder_.id);
   const bool is_routed =
@@ -398,6 +401,23 @@ void Mover::poll_drain(std::uint32_t lost_count) {
   drop_bindings(BindingState::kDraining);
 }
 
+// A member in front of a saturated link has no default hop.
+bool Mover::poll_full_confirmation() {
+  if (!needs_full_confirmation_) return true;
+  if (!drain_guard_.can_wait()) {
+    needs_full_confirmation_ = false;
+  } else if (full_confirm_wave_ == 0) {
+    // The members first spend their time on the switch.
+    if (context_.has_reached(drain_guard_.get_switch_time() + kDrainTime))
+      full_confirm_wave_ = start_confirm_wave(BindingState::kActive);
+  } else if (const auto result = waves_.take_result(full_confirm_wave_)) {
+    needs_full_confirmation_ = result->has_failed;
+    full_confirm_wave_ = 0;
+    context_.request_pass();
+  }
+  return !needs_full_confirmation_;
+}
+
 void Mover::drop_bindings(BindingState state) {
   holder_.state.change_state(state, holder_.level == 0 ? BindingState::kDropped : BindingState::kRemoving);
   removal_wave_ = 0;
@@ -408,7 +428,7 @@ void Mover::drop_bindings(BindingState state) {
 void Mover::poll_removal() {
   HolderState& state = holder_.state;
   if (removal_wave_ == 0) removal_wave_ = waves_.start_wave(holder_.id, WaveKind::kBarrier);
-  if (!waves_.take_result(removal_wave_)) return;
+  if (const auto result = waves_.take_result(removal_wave_); !result || result->is_provisional) return;
   const auto is_removing = [](const Binding& binding) { return binding.state == BindingState::kRemoving; };
   std::erase_if(state.bindings,
                 [&](const Binding& binding) { return is_removing(binding) && binding.is_root(); });
@@ -422,24 +442,30 @@ bool Mover::run_wave(GroupId group, GroupId required_group) {
   if (wave_ != 0) {
     const auto result = waves_.take_result(wave_);
     if (!result) return false;
-    if (!result->has_failed) return true;
+    if (state_ == State::kConfirm && confirms_coordinator_) {
+      if (result->has_reached_coordinator) return true;
+      confirms_coordinator_ = false;
+    } else if (!result->has_failed) {
+      return true;
+    }
   }
-  wave_ =
-      state_ == State::kConfirm
-          ? start_confirm_wave()
-          : waves_.start_wave({.group = group, .required_group = required_group, .is_merge = is_merging()});
+  wave_ = state_ == State::kConfirm
+              ? start_confirm_wave(BindingState::kAnnounced)
+              : waves_.start_wave({.group = group, .required_group = required_group, .is_merge = is_merge_});
   return false;
 }
 
-WaveId Mover::start_confirm_wave() {
-  const Binding& binding = *holder_.state.find_binding(BindingState::kAnnounced);
+WaveId Mover::start_confirm_wave(BindingState state) {
+  const Binding& binding = *holder_.state.find_binding(state);
   // A stub may still have an `unreachable` route for a previous holder of the position.
-  return waves_.start_wave({.group = binding.parent,
-                            .required_group = binding.parent,
-                            .holder = holder_.id,
-                            .position = binding.position,
-                            .skips_stubs = binding.grant == unrouted_grant_,
-                            .is_merge = is_merging()});
+  return waves_.start_wave(
+      {.group = binding.parent,
+       .required_group = binding.parent,
+       .holder = holder_.id,
+       .position = binding.position,
+       .skips_stubs = binding.grant == unrouted_grant_,
+       .is_merge = binding.reason == MoveReason::kMerge,
+       .ends_at_coordinator = state == BindingState::kAnnounced && confirms_coordinator_});
 }
 
 void Mover::enter_state(State state) {
@@ -456,7 +482,10 @@ void Mover::enter_state(State state) {
   if (state == State::kSwitch) {
     drain_state_ = DrainState::kNone;
     drain_guard_.begin_switch(is_block_move());
+    needs_full_confirmation_ = confirms_coordinator_;
+    full_confirm_wave_ = 0;
   }
+  if (state == State::kIdle) is_merge_ = confirms_coordinator_ = false;
   context_.request_pass();
   if (state == State::kIdle || state == State::kNotify) return;
   context_.log_event(
