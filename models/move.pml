@@ -10,6 +10,7 @@
  *
  * In a merge, a short Confirm ends at the coordinator, which is the router or the hub. A hub behind it forwards by its
  * default hop, unless that link is saturated or the hub has been elected since. A full wave then precedes the drain.
+ * The border node originates the route, and starts the short Confirm, before the announcement.
  * The members learn of the switch before it is committed, and a successor may publish the previous state again.
  *
  * Announce does not wait for the leaf. The mover routes the leaf's new locator once the leaf's answer has brought
@@ -123,7 +124,7 @@ end:
   :: d_step { is_preferred && MAY_SWITCH_LEAF -> is_leaf_switched = true }
   :: d_step { is_leaf_switched && is_leaf_installed -> is_leaf_preferred = true }
   :: d_step { is_leaf_preferred -> assert(IS_REACHABLE && is_leaf_routed) }
-  MEMBER_STEPS(ROUTER, is_announced, is_announced)
+  MEMBER_STEPS(ROUTER, (is_announced || is_short), is_announced)
   MEMBER_STEPS(HUB, HAS(has_route, ROUTER), HAS(has_wave, ROUTER))
   MEMBER_STEPS(STUB, HAS(has_route, HUB), HAS(has_wave, HUB) && !SKIPS_STUB)
   :: d_step { HAS(has_wave, STUB) -> ADD(has_answered, STUB) }

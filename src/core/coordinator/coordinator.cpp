@@ -215,9 +215,9 @@ void Coordinator::finish_round(Round round) {
 void Coordinator::add_parent_level() {
   auto& bindings = table_.holder.bindings;
   const Binding* active = table_.holder.find_binding(BindingState::kActive);
-  if (active == nullptr || !active->is_root() || !context_.has_parent_level(group_.level) ||
-      !mover_.can_start())
-    return;
+  if (active == nullptr || !active->is_root() || !context_.has_parent_level(group_.level)) return;
+  mover_.leave_switch();
+  if (!mover_.can_start()) return;
   const GroupId parent = derive_group_id(active->network_id, group_.level + 1);
   const Binding child{
       .parent = parent, .network_id = active->network_id, .grant = parent, .deadline = active->deadline};

@@ -179,6 +179,7 @@ void Gossip::handle_summary(NeighborId neighbor, NodeSummary summary) {
                                       groups_.find_group(group.id) != nullptr;
                              });
   const bool was_queued = is_queued_leaf(neighbor);
+  waves_.observe_network(neighbor, summary.network);
   groups_.set_summary(neighbor, std::move(summary));
   if (was_queued && !is_queued_leaf(neighbor)) links_.request_transmission(neighbor);
   update_leaf_link(neighbor);

@@ -53,9 +53,19 @@ std::optional<ConfirmedRoutes> find_confirmed_routes(const GroupSet& groups, con
   for (const GroupAddress& address : group->addresses) {
     if (request.holder != 0) return {{address.prefix.get_child(request.position).to_ipv6(), now}};
     if (request.required_group != 0 && contains(address.group_ids, request.required_group))
-      return {{address.prefix.to_ipv6(), now}};
+      return {{address.prefix.to_ipv6(), now, request.is_merge}};
   }
   return std::nullopt;
+}
+
+/// Returns the grant that `request` confirms, if this node has relayed it and still originates its route.
+const RelayedGrant* find_relayed_grant(const Context& context, const GroupSet& groups,
+                                       const WaveRequest& request) {
+  const Membership* holder = request.ends_at_coordinator ? groups.find_group(request.holder) : nullptr;
+  if (holder == nullptr || !holder->relayed_grant) return nullptr;
+  const Binding& binding = holder->relayed_grant->binding;
+  const bool is_match = binding.parent == request.group && binding.position == request.position;
+  return is_match && context.now < binding.deadline ? &*holder->relayed_grant : nullptr;
 }
 
 bool has_all_views(const GroupSet& groups, const Membership& group) {
@@ -226,6 +236,7 @@ void Waves::set_suspect(NeighborId neighbor, bool is_suspect) {
 void Waves::remove_neighbor(NeighborId neighbor) {
   suspicion_times_.erase(neighbor);
   paused_stubs_.erase(neighbor);
+  first_networks_.erase(neighbor);
   if (const auto outbox = outboxes_.extract(neighbor)) total_outbox_size_ -= outbox.mapped().size;
 
   std::erase_if(waves_, [&](const auto& wave) {
@@ -250,7 +261,8 @@ void Waves::poll(Instant switch_hold_end) {
     Wave& wave = entry->second;
     if (!wave.is_forwarded && wave.request.change.old_network != 0) {
       poll_network_wave(wave);
-    } else if (!wave.is_forwarded && (is_announcement(wave.request) || is_ready(wave.request))) {
+    } else if (!wave.is_forwarded && (is_announcement(wave.request) || is_ready(wave.request)) &&
+               !awaits_early_confirmation(wave)) {
       forward_wave(wave);
       // The answer waits for the updates of the correspondents, which begin in the next pass.
       if (wave.request.kind == WaveKind::kSwitch && groups_.end_switch_delay()) break;
@@ -272,6 +284,11 @@ void Waves::poll(Instant switch_hold_end) {
     }
   }
   resume_stubs();
+}
+
+bool Waves::awaits_early_confirmation(const Wave& wave) const {
+  const RelayedGrant* grant = find_relayed_grant(context_, groups_, wave.request);
+  return wave.parent != 0 && grant != nullptr && !grant->has_reached_coordinator;
 }
 
 void Waves::skip_silent_neighbors(Wave& wave) {
@@ -304,8 +321,9 @@ bool Waves::can_answer_announcement(const Wave& wave) const {
 }
 
 bool Waves::is_ready(const WaveRequest& request) const {
-  if (is_inside_merge(groups_, request)) return true;
   const Membership* required = groups_.find_group(request.required_group);
+  if (is_inside_merge(groups_, request))
+    return !request.ends_at_coordinator || required == nullptr || required->is_ready;
   // A route to the previous holder of the position may still be preferred to the new one.
   if (required != nullptr && request.holder != 0) {
     const Route* route = required->routes.find_route({DestinationKind::kChild, request.position});
@@ -347,6 +365,12 @@ void Waves::forward_wave(Wave& wave) {
 }
 
 void Waves::forward_to_coordinator(Wave& wave, const RouteScope& scope, const NeighborSet& senders) {
+  // The border node has started the same wave earlier.
+  if (const RelayedGrant* grant = find_relayed_grant(context_, groups_, wave.request);
+      grant != nullptr && wave.parent != 0 && grant->has_reached_coordinator.value_or(false)) {
+    wave.result.has_reached_coordinator = true;
+    return;
+  }
   const Route* coordinator = scope.find_coordinator();
   if (coordinator == nullptr) return;
   const NeighborId next_hop = coordinator->next_hop;
@@ -388,12 +412,23 @@ void Waves::poll_network_wave(Wave& wave) {
   if (const Route* route = routes.find_route({DestinationKind::kNetwork, change.new_network});
       route != nullptr && route->value == kLargeNetwork && kind == WaveKind::kNetworkChange) {
     for (const auto& [neighbor, peer] : routes.get_peers()) {
-      if (routes.is_stub(neighbor) && routes.has_sent_route(neighbor, *route) &&
-          links_.is_acknowledged(neighbor))
+      if ((routes.is_stub(neighbor) && routes.has_sent_route(neighbor, *route) &&
+           links_.is_acknowledged(neighbor)) ||
+          ends_network_change(neighbor, change))
         informed.insert(neighbor);
     }
   }
   forward_to_peers(wave, routes, informed, false);
+}
+
+// See NetworkRoutes::must_notify_neighbors, which the neighbor would apply a round trip of the bridge later.
+bool Waves::ends_network_change(NeighborId neighbor, NetworkChange change) const {
+  const auto first = first_networks_.find(neighbor);
+  return first != first_networks_.end() && first->second == change.new_network &&
+         groups_.get_summaries().at(neighbor).network.id == change.new_network &&
+         own_summary_.network.id == change.old_network &&
+         !groups_.get_global_routes().has_candidate({DestinationKind::kNetwork, change.old_network},
+                                                    neighbor);
 }
 
 void Waves::forward_to_peers(Wave& wave, const RouteScope& scope, const NeighborSet& senders,

@@ -147,6 +147,10 @@ class Waves {
 
   /// Repeats the recent changes of network to `neighbor`, which may have been cut off or not running.
   void add_neighbor(NeighborId neighbor);
+  /// Call for each summary of `neighbor`, with its network.
+  void observe_network(NeighborId neighbor, NetworkRank network) {
+    first_networks_.try_emplace(neighbor, network.node_count >= kSmallNetworkSize ? network.id : 0);
+  }
   void remove_neighbor(NeighborId neighbor);
   void set_suspect(NeighborId neighbor, bool is_suspect);
   /// This node answers a kSwitch wave no earlier than `switch_hold_end`.
@@ -186,8 +190,12 @@ class Waves {
   /// Returns whether this node has the groups and the route that `request` requires.
   [[nodiscard]] bool is_ready(const WaveRequest& request) const;
   [[nodiscard]] bool can_answer_announcement(const Wave& wave) const;
+  [[nodiscard]] bool awaits_early_confirmation(const Wave& wave) const;
   /// Applies a wave that has no group, and forwards it once this node has the route.
   void poll_network_wave(Wave& wave);
+  /// Returns whether `neighbor` was in the large new network before it got its only route to the old one from
+  /// this member of that.
+  [[nodiscard]] bool ends_network_change(NeighborId neighbor, NetworkChange change) const;
   void forward_to_peers(Wave& wave, const RouteScope& scope, const NeighborSet& senders, bool skips_stubs);
   void forward_to_coordinator(Wave& wave, const RouteScope& scope, const NeighborSet& senders);
   void resume_stubs();
@@ -222,6 +230,8 @@ class Waves {
   /// Since when each suspect neighbor has been so.
   NeighborMap<Instant> suspicion_times_;
   NeighborMap<PausedStub> paused_stubs_;
+  /// The network in the first summary of each neighbor if that was large, and otherwise 0.
+  NeighborMap<NetworkId> first_networks_;
   std::map<NeighborId, Outbox> outboxes_;
   std::size_t total_outbox_size_ = 0;
   std::size_t partial_result_size_ = 0;

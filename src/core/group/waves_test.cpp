@@ -336,6 +336,29 @@ TEST_F(WavesTest, AWaveToTheCoordinatorReportsOnlyAnArrivalThere) {
   EXPECT_TRUE(waves.take_result(wave).value().has_reached_coordinator);
 }
 
+TEST_F(WavesTest, ABorderNodeAnswersConfirmWithTheResultOfItsOwnWave) {
+  take_queued_results();
+  groups.found_group(8, 2);
+  std::optional<RelayedGrant>& grant = groups.find_group(7)->relayed_grant;
+  grant = {{.parent = 8, .position = 3, .deadline = context.now + 1s}};
+  const auto receive_confirm = [&](WaveId id, Position position) {
+    waves.handle_batch(neighbor, {.requests = {{.id = id,
+                                                .group = 8,
+                                                .required_group = 8,
+                                                .holder = 7,
+                                                .position = position,
+                                                .is_merge = true,
+                                                .ends_at_coordinator = true}}});
+    waves.poll();
+    return take_queued_results();
+  };
+  EXPECT_TRUE(receive_confirm(1, 3).empty());
+  grant->has_reached_coordinator = true;
+  waves.poll();
+  EXPECT_TRUE(take_queued_results().at(0).has_reached_coordinator);
+  EXPECT_FALSE(receive_confirm(2, 4).at(0).has_reached_coordinator);
+}
+
 TEST_F(WavesTest, ACountIncludesThisHolderAndEndsAtADetour) {
   Membership& group = *groups.find_group(7);
   group.holder_time = context.now - 1s;
@@ -369,6 +392,25 @@ TEST_F(WavesTest, ANotificationThatSkipsASilentNeighborIsProvisionalUntilItAnswe
   acknowledge_wave();
   const WaveResult result = waves.take_result(wave).value();
   EXPECT_FALSE(result.is_provisional || result.has_failed);
+}
+
+TEST_F(WavesTest, ANotificationSkipsANeighborThatWasInTheLargeNewNetworkFirst) {
+  const NodeSummary own_summary{.network = {40, 20}};
+  const auto is_skipped = [&](std::uint32_t first_node_count) {
+    Waves border_waves(context, daemon, links, groups, own_summary);
+    border_waves.observe_network(neighbor, {first_node_count, 21});
+    border_waves.observe_network(neighbor, {50, 21});
+    const WaveId id = border_waves.start_wave(WaveKind::kNetworkChange, {20, 21});
+    border_waves.poll();
+    return border_waves.take_result(id).has_value();
+  };
+  groups.set_summary(neighbor, {.network = {50, 21}});
+  groups.get_network_routes().require_network(20);
+  advertise_network(21);
+  EXPECT_TRUE(is_skipped(50));
+  EXPECT_FALSE(is_skipped(kSmallNetworkSize - 1)) << "nodes behind it may have admitted only the old network";
+  advertise_network(20);
+  EXPECT_FALSE(is_skipped(50)) << "it has another path to the old network";
 }
 
 TEST_F(WavesTest, ANodeThatCannotAdmitTheNewNetworkAnswersProvisionally) {

@@ -82,6 +82,7 @@ void Mover::poll_order() {
     pending_order_.reset();
     return;
   }
+  if (is_applicable(*pending_order_)) leave_switch();
   const bool redirects_request = state_ == State::kCommit && pending_order_->source == order_.destination;
   if (!redirects_request && !(can_start() && context_.has_reached(acquirer_.get_next_request_time()))) {
     if (!was_ordered_within(kRequestTimeout)) pending_order_.reset();
@@ -346,6 +347,15 @@ void Mover::poll_switch() {
     begin_drain(get_drain_time());
     enter_state(State::kIdle);
   }
+}
+
+void Mover::leave_switch() {
+  // With kMaxBindings, the drain would wait for nobody.
+  if (state_ != State::kSwitch || holder_.state.bindings.size() + 1 >= kMaxBindings ||
+      !context_.has_reached(state_time_ + kDrainTime))
+    return;
+  begin_drain(get_drain_time());
+  enter_state(State::kIdle);
 }
 
 void Mover::begin_drain(Duration drain_time) {

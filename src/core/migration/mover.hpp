@@ -48,6 +48,9 @@ class Mover {
   void cancel_request();
   /// Returns to kIdle, and gives up the new slot, unless the holder prefers it already.
   void abandon_move();
+  /// Returns to kIdle from a slow kSwitch, so that the next move can start. The drain still waits for its
+  /// wave.
+  void leave_switch();
   /// Lets the next order start without the delay that follows a refusal.
   void clear_backoff() { acquirer_.clear_backoff(); }
   /// Gives up the slots of a group that has no holders.

@@ -352,6 +352,17 @@ TEST_F(MergingMoverTest, KeepsTheOldLocatorWhileTheSwitchWaveIsUnanswered) {
   EXPECT_EQ(get_parent(kDropped), kSource);
 }
 
+TEST_F(MergingMoverTest, ASlowSwitchWaveDelaysTheDrainButNotTheNextMove) {
+  daemon.is_activation_pending = true;
+  receive_result({notify_wave});
+  ASSERT_EQ(mover.get_state(), Mover::State::kSwitch);
+  mover.handle_order({MoveReason::kDivision, context.self, kDestination, kRoot + 1}, {});
+  run_for(kDrainTime);
+  EXPECT_EQ(mover.get_state(), Mover::State::kCommit);
+  run_for(kMoveTimeout);
+  EXPECT_EQ(get_parent(kDraining), kSource);
+}
+
 TEST_F(MergingMoverTest, TheDrainOverlapsTheSwitchWave) {
   daemon.is_activation_pending = true;
   receive_result({notify_wave});

@@ -168,7 +168,10 @@ void PermitTable::copy_permits(const Prefix& active, const Prefix& announced) {
   for (auto item = entries_.lower_bound(root);
        item != entries_.end() && (is_new ? root.contains(item->first) : item->first == root); ++item) {
     auto& [prefix, entry] = *item;
-    if (!entry.is_selected() || entry.installed.action != Action::kNone || entry.is_pending()) continue;
+    // The border node of a merge has originated the prefix since the grant.
+    const bool is_early = is_new && prefix == root && entry.installed.action == Action::kDrop;
+    if (!entry.is_selected() || (entry.installed.action != Action::kNone && !is_early) || entry.is_pending())
+      continue;
     Ipv6Prefix original_prefix = prefix;
     std::copy_n(active.to_ipv6().address.begin(), root.length / 8, original_prefix.address.begin());
     auto original = entries_.find(original_prefix);
@@ -381,7 +384,9 @@ std::optional<PermitBatch> PermitTable::take_batch(NeighborId neighbor) {
 bool PermitTable::must_delay(const ConfirmedRoutes& routes) {
   for (auto wait = awaited_routes_.lower_bound(routes.prefix);
        wait != awaited_routes_.end() && routes.prefix.contains(wait->first); ++wait) {
-    if (wait->first == routes.prefix || wait->second <= routes.selection_time) return true;
+    if ((wait->first == routes.prefix || wait->second <= routes.selection_time) &&
+        !(routes.is_new && context_.has_reached(wait->second + kMaxPermitDelay)))
+      return true;
   }
   return lacks_permit(routes.prefix);
 }

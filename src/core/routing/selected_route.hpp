@@ -32,6 +32,8 @@ struct ConfirmedRoutes {
   Ipv6Prefix prefix;
   /// The longer routes inside `prefix` that were selected by this time are included.
   Instant selection_time = Instant::min();
+  /// The node has just learned of `prefix`, so none of those replaces a route to a previous holder.
+  bool is_new = false;
 
   bool operator==(const ConfirmedRoutes&) const = default;
 };
