@@ -60,3 +60,22 @@ All three were changed together. In the next two such runs, on a build with othe
 
 In a later full-size run, one gateway was nearest to about 1,100 homes and stayed at 99% for 14 s. The others stayed under 92%, and about 450 homes seem to have moved to them.
 One real home beside 1,600 emulated ones failed over in 1.3 and 1.4 s, and in 1.6 s with 0.3.0 (one run each). It kept its flows through a restart of that gateway's daemon.
+
+## Real homes with a LAN
+
+`bench/run-gateways`, on a 32-core host at loads of 50 to 100. All homes begin at a gateway of 10 Mbit/s; one of 1,000 Mbit/s starts at 0 s, and fails at the end.
+
+| Homes | At the fast gateway after 60, 70 and 130 s | Had chosen after the failure, p50 | Outage of a flow of 2 packets/s, p99: IPv6; IPv4 |
+|--:|---|--:|---|
+| 52, two runs | Not kept; 52; 52 at 90 s | 1.3 and 1.4 s | 2.0; 2.5 s |
+| 250 | 101, 250, 250 | 1.3 s | Void: the sender fell 17 s behind, because it slept after each packet |
+| 250 | 46, 193, 207 | 1.4 s | 2.3; 2.5 s |
+| 1,000 | No result | | |
+
+In the second run with 250, 43 homes stayed at the slow gateway, and the logs had 71 further selections about 19.8 s after the failure. Neither is traced. An unanswered review holds a gateway for a minute, which would explain the first.
+
+**The target of 2 s is missed at this packet rate.** The first lost packet leaves up to 0.5 s after the failure, the timeout and its polls take 0.9 to 1.3 s, and the next packet up to 0.5 s. At 20 packets/s, 50 homes had 1.4 and 1.5 s.
+
+**1,000 homes overload one kernel.** Two runs, one on an idle 32-core host, did not get past the start: the load was 460 and 900, and in the second 90% of the CPU was system time. An idle home with a LAN makes about
+50 netlink requests and opens 14 sysctl files and one netlink socket each second. A profile of 50 homes shows `proc_sys_compare` and `nf_tables_getobj`, which search among the objects of that name in all namespaces, and closing a netlink socket takes
+a global lock. That is the probable cause, and would not affect routers. Next: read the eight traffic counters with one dump, and follow `RTM_NEWNETCONF` instead of reading the forwarding settings twice a second.

@@ -12,3 +12,8 @@
 **Fix.** Both split at both. Other white space in an interface name is an error. A switch stores either value.
 
 **Test.** `ConfigTest.SpacesSeparateTheElementsOfAList`, `ConfigTest.SwitchWithTheValueFalseReplacesThatOfTheFile`, `ConfigTest.EmptyGroupSizesAreTheDefault` and `test_commas_separate_the_elements_of_a_list`.
+
+## Files as people save them
+
+A generator rewrote a configuration file in 26 ways, the sample file in 23 and a key file in 11, with byte order marks, CRLF, other spacing and pasted characters. None was misread. Those that TOML forbids, and a key file with
+bare CR line ends, are refused with the line. Of 16 further mistakes in values, two passed silently: a no-break space and a zero-width space in an interface name, which then matched nothing. They are errors now.
