@@ -81,7 +81,8 @@ void GroupSet::update_standing(Membership& group, bool default_value) const {
 }
 
 void GroupSet::attach_offered_groups(const MembershipSummary& group) {
-  if (!is_waiting_for_hub_) return;
+  // The hub offers another group only to a leaf that is in none.
+  if (!is_waiting_for_hub_ || group.free_slot_count == 0) return;
   for (const MembershipSummary& other : summaries_.begin()->second.memberships) {
     if (other.id == group.id || (other.is_preferred && other.level > group.level))
       attach_group(other.id, other.level, kRequestTimeout);

@@ -115,6 +115,14 @@ void Bootstrap::poll() {
   if (mover_.get_state() == Mover::State::kCommit && committees_.get_join_planner().has_group_of_leaves() &&
       find_parent_target(select_target()))
     mover_.cancel_request();
+  // A leaf may have asked a full group before its hub had a plan.
+  if (mover_.get_state() == Mover::State::kCommit && groups_.is_waiting_for_hub()) {
+    const NodeSummary& hub = groups_.get_summaries().begin()->second;
+    const MembershipSummary* destination = hub.find_membership(mover_.get_destination());
+    if (destination != nullptr && destination->is_preferred && !destination->is_joinable &&
+        !groups_.has_inherited_locators() && select_target())
+      mover_.cancel_request();
+  }
   if (mover_.is_idle() && groups_.find_group(founded_group_) == nullptr && !try_reclaim()) poll_join();
 }
 
