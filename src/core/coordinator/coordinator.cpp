@@ -112,10 +112,8 @@ void Coordinator::poll_state_machines(bool is_shutting_down) {
       poll_holder();
     }
     redirect_requests();
-    if (!split_detector_.is_undecided()) {
-      planner_.poll();
-      coalescer_.poll();
-    }
+    planner_.poll(!split_detector_.is_undecided());
+    if (!split_detector_.is_undecided()) coalescer_.poll();
   }
   if (round_ || !replica_.is_committed()) return;
 

@@ -36,12 +36,17 @@ void Planner::handle_reply(const SiblingReply& reply) {
   overflows_.handle_reply(reply);
 }
 
-void Planner::poll() {
-  poll_paths();
-  poll_divisions();
+void Planner::poll(bool may_move_holders) {
+  if (may_move_holders) {
+    poll_paths();
+    poll_divisions();
+  } else if (context_.get_capacity(group_.level) < kMinOverflowCapacity) {
+    return;
+  }
   handle_failure(overflows_.poll());
   auto joiners = overflows_.serve_joiners(allocator_.list_unserved_joiners());
   if (!joiners.empty() && serve_burst(joiners)) joiners.clear();
+  if (!may_move_holders) return;
   const std::size_t sibling_slot_count = divisions_.size() * context_.get_capacity(group_.level);
   if (joiners.size() > sibling_slot_count) {
     if (context_.has_reached(backoff_end_)) serve_joiners(std::span(joiners).subspan(sibling_slot_count));

@@ -29,7 +29,8 @@ class Planner {
   void handle_reply(const SurveyReply& reply);
   void handle_reply(const ReservationReply& reply, const Path& return_path);
   void handle_reply(const SiblingReply& reply);
-  void poll();
+  /// Unless `may_move_holders`, it serves only bursts, by OverflowGroups.
+  void poll(bool may_move_holders = true);
   [[nodiscard]] bool is_idle() const {
     return divisions_.empty() && paths_.empty() && overflows_.count_pending() == 0;
   }
