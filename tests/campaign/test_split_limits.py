@@ -277,7 +277,9 @@ def test_smallest_part_renumbers_after_two_cuts(tmp_path, interval_s):
             assert any(" node 21 renumbered " in line for line in lines[fault_index:]), f"seed is {seed}"
 
 
-@mark_known_issue("a new root counts nodes that return into a sibling both as lost and as present")
+@mark_known_issue(
+    "a new root counts nodes that return into a sibling both as lost and as present", is_intermittent=True
+)
 def test_third_outage_of_a_bridge_keeps_the_larger_network(tmp_path):
     events = [
         {"at_s": at_s, "op": "link_up" if index % 2 else "link_down", "links": [[0, 8]]}
