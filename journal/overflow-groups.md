@@ -50,6 +50,20 @@ The remaining 64 are mostly two divisions that began with the first joiner, befo
 
 The run of 6,000 ended at its limit of wall time, 6 s after the hubs had started, so it has no verdict and no `internet_recovery_p99_s`.
 
+## Leaves that reboot together
+
+A model tester found a regression: 600 leaves of 12 running hubs return after 10 s. `reachable_s`, with 10 flows and one run per seed:
+
+| Change; each row adds to the previous one | Seed 77 | Seed 78 |
+|---|--:|--:|
+| Before | 3.9 | 4.0 |
+| The changes above, and those to voters | 8.5 | 10.0 |
+| A leaf joins no scope of a full group, and cancels its request there when it gets an offer | 6.7 | 7.6 |
+| A group founds overflow groups while it decides on a split | 3.5 | 0.2 |
+
+The leaves asked their hub's group, which the slots of their previous daemons filled, before the hub had a plan. By joining its scope with the request, they stopped counting as waiting, and got no offer.
+That group was also counting its holders, and started nothing until the end of its hold.
+
 ## Price
 
 An overflow group costs three or four connectivity identities. We tried to delete the rule that a node next to a planned one waits for its offer, since a wrong join no longer costs a
