@@ -43,9 +43,4 @@ Neither runner has jitter. Between two link layers with 10% loss and 50 ms of ji
 **A wrong guess.** Every silence that ended counted as a round trip. Since adjacencies last 9.5 s, a real cut of 2 s then delayed the detection of the next to 0.78 s, against 0.24 s with 0.3.0.
 A silence that no threshold could outlast no longer counts.
 
-## Next
-
-- Every link that leads to no leaf counts as having an alternative, so the links of a tree are probed for nothing. Split horizon hides most alternatives from the routes.
-- The budget is shared equally. The busiest links should go first, which needs their load in the simulator.
-- Shared segments have no bursts, so a radio with several neighbors gains nothing.
-- Two early hints about one hub could start its exports.
+[probe-budget.md](probe-budget.md) and [confirmed-hubs.md](confirmed-hubs.md) have the later changes.

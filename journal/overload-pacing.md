@@ -77,6 +77,20 @@ Sampling `/proc/PID/syscall` showed the daemon runnable or in `recvmmsg` for ove
 
 Neither is kept. The drops suggest that the filter was off for most of those runs, and four at once may have loaded the host more than three. The next step is to log the ratio, and to try the time limit alone.
 
+### A third attempt
+
+A profile showed 99% of the daemon's time in `recvmmsg`: each dequeued packet ran the pending software interrupts of the test's bridge. A log of the reads showed 2 to 15 packets in a bad second.
+The limiter needed 256 packets for a decision, and then let up to 256 a second pass. A daemon that reads late now decides after 64 and then 16, and its sample is a quarter of what it reads.
+
+| 30 Mbit/s, on a host with a load of 50 to 150 | Held | Transit replies of 600 in the failed runs |
+|---|--:|---|
+| Before, on two cores that other programs used too | 0 of 1 | 171 |
+| Before, on all cores | 1 of 1 | |
+| After, on two such cores | 1 of 6 | 189 to 519 |
+
+**It still fails.** The daemon got 1 to 3% of a core in the failed runs, and 4% in the one that held. There the filter held throughout, and the clean links' own 12 packets a second were about all that it could read.
+The next step is to drop the loop's packets before the daemon reads any, with a limit for each interface in nftables, and to measure on two idle cores.
+
 ## The slowest hops of a wave
 
 In two merges of 3,700 real daemons, six of the seven hops of over 100 ms that we looked at led to a leaf on a sector of 13 to 20 stations, and three of them left one hub.

@@ -52,6 +52,13 @@ The next steps are a cached key and a cached deadline for each peer, and integer
 
 ## Forty idle routers on one segment
 
-Not changed. Sixteen of their frames a second are the best-effort echo requests and replies, one exchange per router in 5 s. An interval of 24 s would reach
-ten frames a second, but a stopped queue makes an interface look idle, so its detection would exceed the 12 s of an outage. That needs a
-sign of user traffic that does not depend on the transmit counter, such as the queue's backlog.
+Sixteen of their 22 frames a second were the best-effort echo requests and replies, one exchange per router in 5 s. They now share one exchange in 0.8 s, which is 2.5 frames.
+A stopped queue makes an interface look idle, so they also compare the kernel's count of IPv6 output with the transmit counter. The queue's backlog would need a netlink dump.
+
+On a host with a load of 50 to 150, 16 routers sent 5.7 to 17.6 frames a second in six runs, against 10.0 to 34.6 in three before. Two of three runs of a build with only the day's core changes had 130 and 145.
+With 40 routers, three runs had 40, 175 and 400, and one of `29eb2dc` had 45. In the two that we sampled, merges or the end of the busy period fell into the window. Neither that nor the target of 10 is settled by those runs.
+
+## One table and socket for the probers
+
+The three probers share a neighbor table and an ICMPv6 socket in `src/linux/links`. Each MTU attempt and each silence had opened a socket. The gain in CPU time and memory is not measured.
+Their decisions are still outside the core, so the simulator does not cover them.
