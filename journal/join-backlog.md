@@ -139,4 +139,4 @@ What stands in the way:
 - **Links of 256 kbit/s.** Three hubs returned among 1,000 nodes with flows. All were reachable after 28 s, with violations, and 15 networks remained after 45 s. With `29eb2dc` the same scenario took 3.6 s and settled after 32 s,
   with other violations. In the slow run each quorum round of the root took about 4 s, already before the return, so requests for slots were withdrawn just before their grants.
   A second seed, without flows, took 8.3 s instead of 3.4 s. It had no violation instead of two, but two networks after 25 s, where `29eb2dc` settled after 15 s.
-  **Both seeds are slower than before,** and we have not separated the day's changes. The first voters are a suspect: their rounds cross the hub's slow links, and the offers wait up to 1 s for them.
+  **Both seeds are slower than before,** and we have not separated the day's changes. In the second, the hubs admitted about 90 leaves within 3 s in both versions.
