@@ -56,10 +56,15 @@ A revoked router that is a cut vertex would never tell the routers behind it, be
 A signature in each route would cost a verification per route change, and `Route::detail` has 64 bytes. The certificates of announcers spread as the lists do instead, and are stored, so that a restarted router
 does not withdraw routes while it waits for them. Signed paths, as in BGPsec, were not attempted: a member can still claim a path to a certified origin.
 
+## Review
+
+A second model read the handshake, the store and the driver, and ran seven fault cases on real daemons twice. It found no fault. It noted that a replayed, superseded list in a challenge is not charged to the interface.
+That stays: the check costs about as much as the list's hash, and a charge would let revoked neighbors delay first contacts. No cryptographer has reviewed the construction.
+
 ## What stands in the way
 
 - If a hub and its leaves all lose power, nobody has a ticket, and the hub pays 2.6 million instructions per leaf: 3.9 s for 600 at 400 MIPS (computed). A leaf could store its hub's ticket, as a home does for its gateway, and send it before it knows the hub's certificate.
 - An island that lacks all of 1,000 revocations needs about 6 s behind 256 kbit/s, because the 10 kB share the link's 3.2 kB/s of control traffic with the merge.
 - With the CPU model, the added branches shift the timing of runs without authorities, as any change of the core does. Without CPU limits, the record of a merge of 90 nodes was identical to the byte.
 - The campaign with `--certificates` first failed 4 of 60 `gateways` seeds. In each, a gateway was a clone and replaced its key, which voids its certificate. That is the product's behavior; the model now enrols the new key.
-- The lab has no certificates, so real daemons have run them only in meshes of up to five routers.
+- The lab has no certificates, so real daemons have run them only in meshes of up to seven routers.
