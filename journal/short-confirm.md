@@ -35,6 +35,8 @@ Eight meshes of 967 nodes at peak, cut out around the largest hubs of full-size 
 | 1 and 2 | 0.85 | 1.31, 0.84, 1.00, 1.17, 0.93, 0.93, 1.10, 1.04 | 1.04 |
 | 3 too | 0.82 | 1.13, 0.91, 1.08, 0.98, 0.84, 0.91, 1.02, 0.98 | 0.98 |
 
+Changes 4 to 7 were not timed by themselves.
+
 ## Slow regions and faults
 
 300 + 280 nodes without CPU limits, one seed each. A region is 25 nodes whose links stall for up to 7 s, 95% of the time. The time is that at which half of the movers prefer their new locator.
