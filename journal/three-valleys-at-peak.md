@@ -26,3 +26,8 @@ One 32-core host cannot answer them. 300 daemons with the lab take about 6 cores
 
 5. With gateway shortcuts, overflow groups and the repair below, which violations remain, and does the mesh recover within 125 s?
 6. Is the peak reference merge now clean on real daemons, and what has it gained? Old and new run alternately on 20 of the same machines, while the others simulate five seeds.
+
+## Question for 270 machines
+
+7. Do the lab and the clean phases (merges, crowd, partition) hold with about six daemons on each one-core machine? Nearly every link is then a tunnel, and beyond 256 machines the first packet
+   to a peer can wait for seconds. That spoiled [the only run on 1,000](three-valleys.md#1000-machines). 270 is the smallest number that shows it.
