@@ -16,6 +16,8 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [The critical path of a merge](merge-latency.md)
 - [Moves between networks](moves-between-networks.md)
 - [A move gave up the old locator before the new one was routed](old-locator-removed-early.md)
+- [What a merge waits for](short-confirm.md)
+- [Three valleys at the evening peak](three-valleys-at-peak.md)
 
 ### Cold starts, joins and hubs
 
@@ -33,6 +35,8 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [Stalls in a cold start](cold-start-stalls.md)
 - [A cold start on slow links](cold-start-on-slow-links.md)
 - [Joins that stall](stalled-joins.md)
+- [A burst of joiners gets groups of its own](overflow-groups.md)
+- [A hub crashes while it admits its leaves](voters-of-a-filling-group.md)
 
 ### Splits and consensus
 
@@ -53,6 +57,10 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [Stretch at 6,000 nodes](stretch.md)
 - [Forwarding loops without a fault](forwarding-loops.md)
 - [Loops after false suspicions](loops-of-stalled-links.md)
+- [Routes to each gateway and back](gateway-shortcuts.md)
+- [Updating the routing tables by subtrees](table-updates.md)
+- [Loops in a half-upgraded mesh, and after a reboot](mixed-version-loops.md)
+- [The exports of a valley without an owner](exports-across-slow-links.md)
 
 ### Links
 
@@ -70,6 +78,12 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [Forty nodes on one slow segment](shared-segments.md)
 - [Radios](radios.md)
 - [MTU black holes](mtu.md)
+- [A budget for rapid probes, and repeated interruptions](probe-budget.md)
+- [Two late links confirm the failure of a hub](confirmed-hubs.md)
+
+### Membership
+
+- [Certified membership](membership.md)
 
 ### Stable addresses and names
 
@@ -82,6 +96,8 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - ["Prefix P is now Q"](block-moves.md)
 - [Names](names.md)
 - [Sharing the DNS tables under overload](dns-overload.md)
+- [A busy node announces its reboot](reboot-notices.md)
+- [The targets of the directory and of the sessions](directory-targets.md)
 
 ### Gateways and the edge firewall
 
@@ -94,6 +110,7 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [Instructions per forwarded packet](forwarding-cost.md)
 - [One prerouting rule for authentication and connection tracking](ingress-neighbors-and-tracking.md)
 - [Tunnels that cross the mesh](tunnel-guard.md)
+- [A gateway that is late](late-gateways.md)
 
 ### The daemon and its tools
 
@@ -209,7 +226,7 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [A node that restarted in a move dropped its newer locator at once](restart-with-two-locators.md)
 - [A node that restarted with all its neighbors hid a split](restarted-detour.md)
 - [An earlier restart disabled a neighbor's stall tolerance](stall-after-restart.md)
-- [A restarted node prefers an unrouted locator while Notify waits (open)](unrouted-inherited-locator.md)
+- [A restarted node prefers an unrouted locator while Notify waits](unrouted-inherited-locator.md)
 - [A quick upgrade of a crowded slow segment never settled](upgrade-on-a-slow-segment.md)
 
 ### Routing
@@ -294,7 +311,7 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [A session's first connection was pinned to the wrong gateway](first-connection-slot.md)
 - [A fixed prefix looped beside a default gateway](fixed-prefix-loop.md)
 - [A default uplink without an address ended the masquerading of fixed prefixes](fixed-prefix-masquerading.md)
-- [A flush of a home's tracked connections moves them to the former gateway (open)](flush-erases-connection-slots.md)
+- [A flush of a home's tracked connections moves them to the former gateway](flush-erases-connection-slots.md)
 - [A flush of the routing rules resets connections on a former gateway](flushed-slot-rules.md)
 - [accept-gateways ignored the former gateway](former-gateway-accept-list.md)
 - [A partition ended the session with a former gateway](former-gateway-in-a-partition.md)
