@@ -37,7 +37,9 @@ TEST(ContactQueueTest, RequesterRepeatsNothingWhileItsQueryWaits) {
   EXPECT_EQ(client.count_datagrams(10s), 0U);
   EXPECT_EQ(client.count_datagrams(400ms), 1U);
   client.resolver.handle_queue_notice({7, query.nonce, 1h});
-  EXPECT_GT(client.count_datagrams(kNonceLifetime), 0U);
+  EXPECT_EQ(client.count_datagrams(client.context.start_time + kNonceLifetime - client.context.now), 1U);
+  client.resolver.handle_queue_notice({7, query.nonce, 8s});
+  EXPECT_EQ(client.count_datagrams(100ms), 0U);
 }
 
 TEST(ContactQueueTest, RepetitionsOfALateNodeDoNotGrowWithItsLookups) {

@@ -227,10 +227,11 @@ void Resolver::handle_queue_notice(const QueueNotice& notice) {
   const auto found = entries_.find(notice.owner);
   if (found == entries_.end() || !found->second.lookup || found->second.nonce != notice.nonce) return;
   Entry& entry = found->second;
-  entry.lookup->is_queued = true;
   // The notice has no tag, so it cannot prolong a lookup without end.
-  postpone_lookup(entry, std::min(context_.now + notice.delay * 5 / 4 + kLookupRetryInterval,
-                                  entry.lookup->start_time + kNonceLifetime));
+  const Instant limit = entry.lookup->start_time + kNonceLifetime;
+  if (context_.now >= limit) return;
+  entry.lookup->is_queued = true;
+  postpone_lookup(entry, std::min(context_.now + notice.delay * 5 / 4 + kLookupRetryInterval, limit));
 }
 
 void Resolver::handle_reboot(const RebootNotice& notice) {
