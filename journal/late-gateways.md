@@ -53,10 +53,10 @@ A notice cannot slow those homes. They would have to back off by themselves, or 
 | Case | Cause | Fix |
 |---|---|---|
 | `gateways` seed 7500007: the only gateway returns with a new key | Behind links with 64 to 80% loss, a home needed two answers, at the backoff of the dead gateway | Once the dead one's offer has gone, take the routed gateway after 3 s without an answer. 31.5 s became 18.2, and 120 fresh seeds passed |
-| 6,000 real daemons: after a power loss, homes took gateways behind bridges of 256 kbit/s and stayed | By the code: the far ones answered first, and a former gateway forbids a further change for 124 min | Distant gateways wait 10 to 50 s, and a home may leave one. It has unit tests only |
+| 6,000 real daemons: after a power loss, homes took gateways behind bridges of 256 kbit/s and stayed | By the code: the far ones answered first, and a former gateway forbids a further change for 124 min | Distant gateways wait 3 to 6 s, and a home may leave one. It has unit tests only |
 
-The first version of that wait applied to every home. With real daemons, a single home whose two near gateways failed then waited 10 to 45 s instead of 1.6. It now needs a gateway with 32 clients.
-Such a crowd can still be out for 50 s if a near gateway announces itself and answers nothing.
+The first version waited 10 to 50 s, at every home. With real daemons, a single home whose two near gateways failed then waited 10 to 45 s instead of 1.6. The wait now needs a gateway with 32 clients, and is short enough for an outage of under 12 s.
+If the near gateways are late for longer, a crowd still crosses the bridge, and returns only with its reviews. The second real run at full size had the long wait.
 
 ## First packets through the tunnel
 

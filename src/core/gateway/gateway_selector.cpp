@@ -174,10 +174,10 @@ std::vector<GatewayId> GatewaySelector::list_eligible_gateways(Instant now, cons
   std::vector<GatewayId> ids = candidates_;
   std::erase(ids, gateway_);
   if (std::max(client_count_, input.max_client_count) < kMinCrowdSize) return ids;
-  // Near gateways may be slow because all clients of a failed one arrive at once. Those clients give up in
-  // turn.
+  // Near gateways may be slow because all clients of a failed one arrive at once. They get one to two
+  // timeouts of a lookup, which keeps an outage under 12 s.
   if (failure_time_ != kNever &&
-      now >= failure_time_ + kIdleTimeout * static_cast<int>(256 + nonce_ % 1024) / 256)
+      now >= failure_time_ + kMaxRoundTrip * static_cast<int>(1024 + nonce_ % 1024) / 1024)
     return ids;
   std::uint32_t min_cost = UINT32_MAX;
   for (const auto& [id, cost] : input.costs) {

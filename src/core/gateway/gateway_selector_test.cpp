@@ -104,11 +104,18 @@ TEST_F(GatewaySelectorTest, AsksAGatewayBehindASlowLinkOnlyAfterTheNearOnesHaveF
   input.candidates = {1, 2, 3};
   input.costs = {{1, 20}, {2, 40}, {3, 540}};
   input.max_client_count = 300;
-  accepting = {3};
-  run_for(10s);
-  EXPECT_EQ(request_counts[3], 0);
-  run_for(5s);
-  EXPECT_EQ(selector.get_gateway(), 3U);
+  // The least and the greatest random delay.
+  for (const std::uint64_t nonce : {0, 1023}) {
+    selector = GatewaySelector(false, nonce);
+    accepting = {1};
+    run_for(1s);
+    accepting = {3};
+    request_counts.clear();
+    run_for(3600ms);
+    EXPECT_EQ(request_counts[3], 0);
+    run_for(5400ms);
+    EXPECT_EQ(selector.get_gateway(), 3U);
+  }
 }
 
 TEST_F(GatewaySelectorTest, TakesAGatewayBehindASlowLinkAtOnceIfTheNearOnesRefuse) {
