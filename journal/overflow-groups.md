@@ -50,6 +50,12 @@ The remaining 64 are mostly two divisions that began with the first joiner, befo
 
 The run of 6,000 ended at its limit of wall time, 6 s after the hubs had started, so it has no verdict and no `internet_recovery_p99_s`.
 
+A later run of the same scenario, with the day's other changes, covered 7 s. **It misses the target, and fails.** 200 networks remained. The 259 flows with an outage had a median of 2.0 s, and the slowest 1% had not recovered.
+One leaf answered a probe at neither locator: the route to its new group had not reached the prober, and its own network had never had one. We did not trace whether that group was planned or an overflow group.
+
+To repeat it, take `vento-sim generate power-loss --nodes 6000 --seed 1 --load-profile peak --flow-rate-pps 2`. Set `"up": false` for the nodes of its first event, start those with fewer than 12 neighbors
+at 0.5 s and the others at 7 s, and keep every tenth flow of the profile, with 0.4 times its `start_s`. Run it with `--unlimited-cold-start`.
+
 ## Leaves that reboot together
 
 A model tester found a regression: 600 leaves of 12 running hubs return after 10 s. `reachable_s`, with 10 flows and one run per seed:
@@ -71,6 +77,9 @@ division. Cold starts of 1,000 nodes then had 9 to 18 overflow groups instead of
 The rule stays. The separate path for the joiners of a split repair is gone: they get an overflow group.
 
 `models/burst.pml` checks which joiner may enter a group that has skipped Confirm. A routed node can still select such a group by itself, as it could a planned one.
+
+Above level 1, one joiner from a merge or a split is a burst, so islands that arrive minutes apart each get a level-2 group. `Planner::is_join_burst` should require a second joiner, a live overflow group or a
+fast fill for them. That change was written but never built or measured.
 
 ## What stands in the way
 
