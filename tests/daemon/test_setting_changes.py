@@ -42,6 +42,8 @@ VARIABLE_TEXT = re.compile(
     r"@if\d+|\bfc(?!00::)[0-9a-f]{2}:[0-9a-f:]+|(?<=fe80::7665)[0-9a-f:]+|(?<=fe80::)(?!7665)[0-9a-f:]+"
     r"|timeout \d\w+|expires \w+|(?<=\" \. )[0-9a-f:]{17}"
 )
+# A random group of another address can be fd76 too.
+LOCATOR = re.compile(r"(?<![\w:])fd76:\w")
 # They are installed when the first gateway appears, stay afterwards, and affect no packet.
 TRAFFIC_COUNTERS = re.compile(
     r"\t(chain count_|counter \w+ {).*?\n\t}\n|\t\t[^\n]*jump count_\w+\n", re.DOTALL
@@ -83,7 +85,7 @@ def start_router(router, text):
 def read_state(router):
     text = router.run_command(["sh", "-c", "\n".join(STATE_COMMANDS)], check=False).stdout
     text = TRAFFIC_COUNTERS.sub("", text)
-    lines = [VARIABLE_TEXT.sub("", line) for line in text.splitlines() if not re.search(r"fd76:\w", line)]
+    lines = [VARIABLE_TEXT.sub("", line) for line in text.splitlines() if not LOCATOR.search(line)]
     status = router.get_report("status")
     for key in ("name", "announcements", "ipv4_announcement", "stable_address_error", "edge_firewall_error"):
         lines.append(f"{key} {status[key]}")
