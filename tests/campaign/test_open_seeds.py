@@ -61,8 +61,13 @@ OPEN_SEEDS = [
 ]
 # These were in regression-seeds.txt. Each has at most one violation, and returns once its cause is gone.
 REGRESSION_SEEDS = {5223110, 5223217, 93000828}
-# An outage of over 30 s is also a violation of the convergence.
-SECOND_SYMPTOMS = {50200600: "stable seconds, the flow from node 28 to the stable address of node 4"}
+# An outage of over 30 s is also a violation of the convergence, and its later packets count as lost.
+FURTHER_SYMPTOMS = {
+    50200600: [
+        "stable seconds, the flow from node 28 to the stable address of node 4",
+        "the flow from node 28 to the stable address of node 4 lost ",
+    ]
+}
 
 
 @pytest.mark.parametrize(
@@ -85,7 +90,7 @@ def test_open_replay_lacks_its_symptom(seed, symptom, tmp_path):
     assert report["promises"]["unique_addresses"]["status"] == "held"
     checks = [*report["promises"].values(), report["end_conditions"]]
     messages = [violation["message"] for check in checks for violation in check["violations"]]
-    symptoms = (symptom, SECOND_SYMPTOMS.get(seed, symptom))
+    symptoms = (symptom, *FURTHER_SYMPTOMS.get(seed, []))
     assert [message for message in messages if not any(part in message for part in symptoms)] == []
     assert seed not in REGRESSION_SEEDS or sum(check["violation_count"] for check in checks) <= 1
     with expect_known_issue():
