@@ -21,3 +21,7 @@ I expected the first step to be enough. But a route over a failed link waits for
 **What it does not show.** The busiest node of that scenario is at 25 to 27% in all three builds, so the scenario does not reproduce the saturated routers.
 What remains is the number of updates: 300 connected nodes each founded a network, and every /80 and every export reaches every router.
 `admit_exports`, `update_default_hops` and `RouteScope::list_routes` still run in each pass, and are 1 to 2% each.
+
+**Open, from a review.** The comparison covers the entries and the kernel routes, but not the selection or the permits between them, and no node with a CPU limit.
+`KernelTable::Input` has the number of peers, and misses one that replaces another in the same poll. `Outcome` omits `is_optional`, which only changes a drain time.
+A waiting retirement scans all permits in each poll.

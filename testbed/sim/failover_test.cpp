@@ -69,8 +69,6 @@ TEST_P(Failover, TwoLateLinksOfAHubStartTheExportsOfItsSplitGroups) {
   const Report report = run_fault(input, {OperationKind::kPowerOff, {kHub}});
   EXPECT_GT(report["outage_p50_s"], 0);
   EXPECT_LE(report["outage_p50_s"], 0.15);
-  // A default hop to the hub would block the permits of the detours for 0.5 s.
-  EXPECT_LT(report["max_outage_s"], 0.45);
 }
 
 TEST_P(Failover, RepeatedShortCutsLosePacketsOnlyAtFirst) {

@@ -32,13 +32,6 @@ bool is_downstream(const RouteScope& routes, const Route& voter, NeighborId neig
   });
 }
 
-/// A silent default hop would keep this node from giving lower ranks, and so block the detours to the group.
-bool is_silent(const RouteScope& routes, const LinkLayer& links, NeighborId neighbor) {
-  if (!routes.get_peers().contains(neighbor)) return false;
-  const NeighborInfo& info = links.get_neighbor(neighbor);
-  return info.is_late || info.is_suspect;
-}
-
 /// Returns whether this node originates `group`, and `neighbor` forwards that prefix to another member
 /// without permits.
 bool may_return_packets(const GroupSet& groups, const PermitTable& permits, const Membership& group,
@@ -82,7 +75,6 @@ NeighborId select_default_hop(const LinkLayer& links, const GroupSet& groups, co
   if (const auto& summaries = groups.get_summaries(); summaries.size() > 1) {
     const auto next = summaries.find(hop);
     if (next != summaries.end() && next->second.is_leaf && next->second.is_upgraded()) hop = 0;
-    if (is_silent(group.routes, links, hop)) hop = 0;
   } else if (hop == 0 && !summaries.empty()) {
     const auto& [neighbor, summary] = *summaries.begin();
     if (!summary.is_leaf && group.routes.get_peers().contains(neighbor) &&
@@ -119,10 +111,9 @@ bool RouteAggregator::update_default_hops(const PermitTable& permits) {
     // Without any voter, the stale routes that the hop covers expire first.
     const bool may_loop =
         may_return || (voter != nullptr && !is_downstream(group.routes, *voter, hop.neighbor));
-    const Duration delay =
-        hop.route.interface_index == 0 || may_loop || is_silent(group.routes, links_, hop.neighbor)
-            ? Duration{}
-            : kDefaultHopDelay + (voter == nullptr ? kStaleRouteLifetime : Duration{});
+    const Duration delay = hop.route.interface_index == 0 || may_loop
+                               ? Duration{}
+                               : kDefaultHopDelay + (voter == nullptr ? kStaleRouteLifetime : Duration{});
     if (!hop.outdated_timer.has_lasted(context_, delay)) continue;
     hop = {route, neighbor, {}, overrides_route};
     has_changed = true;
