@@ -82,6 +82,25 @@ only from 345 to 279, because no block has switched by then. With flows, 525 vio
 Generate the scenario above, set every node and link `up`, and keep only the last two events, at 2 and 57 s, with a `duration_s` of 92 and no flows. `vento-sim run --seed 9101 --trace --threads 30` reaches the
 stalled Notify waves in 2 min on an idle machine, and `--dump-at 52` shows the bridge's queue at node 1787. With `--island-sizes 850,700,340 --crowd-size 100 --seed 4` and only the power loss, one thread suffices, but the bridges keep up.
 
+## 1,620 real daemons on 270 machines
+
+`2b438fd` ran `--island-sizes 680,540,320 --crowd-size 80 --seed 9401` with the same schedule until 145 s, without a power loss or added delay, and with `--mover-probe-rate 50`. The five hosts of the
+largest hubs had 4 cores, the next ten 2, and the other 255 one core and 3 to 6 daemons. It ran once.
+
+| Measure | Result |
+|---|--:|
+| Shards that finished; frames lost between hosts; late probe answers | 270; 0; 0 |
+| Cold start; the second merge until reachable and until settled, s | 7.4; 0.49 and 1.37 |
+| Its first contacts; its last old locator removed; joins of the crowd, p99, s | 8.0; 12.3; 2.9 |
+| Duplicates; loops | 0; 0 |
+| Violations, all of `traffic_continuity` | 28 |
+| A host's load and its stolen time, as means of 125 s: the median and the worst, % | 17 and 53; 6 and 66 |
+| Longest delay between hosts; clock uncertainty, s | 0.87; 0.007 |
+
+The lab works at this density, and no tunnel delayed a frame for seconds. All 28 flows cross one link of 12 Mbit/s, whose sender ran on the host with 65% stolen time. Its queue dropped 1,924 packets,
+of which 1,030 had waited over 10 ms for the relay: after each stall, the frames enter the 16 KiB queue together. Among 1,000 such machines several will be that slow, so **that run cannot be clean with
+this relay,** whatever the daemon does. The relay could instead queue a frame at its time of arrival and pace its release. That changes a test, so it needs a review.
+
 ## The steps of a run on many machines
 
 | Step | Measured |
