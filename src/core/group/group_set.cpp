@@ -324,7 +324,11 @@ void GroupSet::poll() {
   admit_exports(memberships_, global_routes_);
   originate_routes();
   const bool had_backlog = join_backlog_.is_active();
-  join_backlog_.poll(neighbor_count, get_ancestry(context_.self).network.id, !own_state_.bindings.empty());
+  // A reclaim suspends the join timeout of a restarted hub.
+  const bool is_stalled = own_state_.bindings.empty() && has_inherited_locators() &&
+                          context_.has_reached(context_.start_time + kJoinTimeout - kPublicationDelay);
+  join_backlog_.poll(neighbor_count, get_ancestry(context_.self).network.id, !own_state_.bindings.empty(),
+                     is_stalled);
   if (had_backlog == join_backlog_.is_active()) return;
   ++shared_version_;
   context_.request_pass();

@@ -38,7 +38,7 @@ void JoinBacklog::remove_neighbor(NeighborId neighbor) {
   offers_.erase(neighbor);
 }
 
-void JoinBacklog::poll(std::size_t neighbor_count, NetworkId network_id, bool has_binding) {
+void JoinBacklog::poll(std::size_t neighbor_count, NetworkId network_id, bool has_binding, bool is_stalled) {
   if (std::exchange(network_id_, network_id) != network_id) {
     for (const NeighborId neighbor : NeighborSet(arriving_neighbors_))
       update_arrival(neighbor, summaries_.at(neighbor));
@@ -49,10 +49,10 @@ void JoinBacklog::poll(std::size_t neighbor_count, NetworkId network_id, bool ha
   if (std::max(waiting_count, previous_count) >= kMinSize) large_time_ = context_.now;
   // A hub without a binding has its own timeouts, after which its leaves join the network that it founds.
   const bool had_binding = std::exchange(has_binding_, has_binding);
-  if (waiting_count < previous_count || previous_count < kMinSize || !had_binding)
+  if (waiting_count < previous_count || previous_count < kMinSize || (!had_binding && !is_stalled))
     progress_time_ = context_.now;
   const Instant start_time = std::min(progress_time_, large_time_);
-  const bool is_booting = !has_binding && waiting_count >= kMinSize;
+  const bool is_booting = !has_binding && !is_stalled && waiting_count >= kMinSize;
   context_.has_join_backlog =
       is_booting ||
       (waiting_count > 0 && !context_.has_reached(start_time + kMaxJoinTime) &&

@@ -24,7 +24,8 @@ class JoinBacklog {
   void update_neighbor(NeighborId neighbor, const NodeSummary& summary);
   void remove_neighbor(NeighborId neighbor);
   /// `neighbor_count` includes the neighbors that have sent no summary. `network_id` is this node's, or 0.
-  void poll(std::size_t neighbor_count, NetworkId network_id, bool has_binding);
+  /// With `is_stalled`, the wait of this node for its own slot no longer extends the backlog.
+  void poll(std::size_t neighbor_count, NetworkId network_id, bool has_binding, bool is_stalled = false);
 
   /// Until the offers end, no waiting neighbor gets a joinable group except by add_offer.
   void begin_offers();

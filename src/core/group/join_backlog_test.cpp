@@ -42,6 +42,19 @@ TEST_F(JoinBacklogTest, LastsWhileLeavesAreAdmitted) {
   EXPECT_FALSE(is_active_after(kPublicationDelay));
 }
 
+TEST_F(JoinBacklogTest, AStalledHubReleasesItsLeavesUntilItHasABinding) {
+  const auto poll_after = [&](Duration delay, bool has_binding, bool is_stalled) {
+    context.now += delay;
+    backlog.poll(summaries.size(), 0, has_binding, is_stalled);
+    return backlog.is_active();
+  };
+  ASSERT_TRUE(poll_after(0s, false, false));
+  EXPECT_TRUE(poll_after(2 * kPublicationDelay, false, false));
+  EXPECT_TRUE(poll_after(kPublicationDelay - 1ms, false, true));
+  EXPECT_FALSE(poll_after(1ms, false, true));
+  EXPECT_TRUE(poll_after(1s, true, false));
+}
+
 TEST_F(JoinBacklogTest, LatenessPostponesTheTimeoutUpToTheJoinLimit) {
   ASSERT_TRUE(is_active_after(0s));
   for (Duration elapsed = 1s; elapsed <= kMaxJoinTime; elapsed += 1s) {
