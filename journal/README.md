@@ -16,6 +16,7 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [The critical path of a merge](merge-latency.md)
 - [Moves between networks](moves-between-networks.md)
 - [A move gave up the old locator before the new one was routed](old-locator-removed-early.md)
+- [The peak reference merge with shortcuts and the short Confirm](peak-merge-third-series.md)
 - [What a merge waits for](short-confirm.md)
 - [Three valleys at the evening peak](three-valleys-at-peak.md)
 
@@ -61,6 +62,7 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [Updating the routing tables by subtrees](table-updates.md)
 - [Loops in a half-upgraded mesh, and after a reboot](mixed-version-loops.md)
 - [The exports of a valley without an owner](exports-across-slow-links.md)
+- [A default hop to a silent neighbor](silent-default-hop.md)
 
 ### Links
 

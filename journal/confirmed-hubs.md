@@ -13,7 +13,7 @@ A second early hint about one node now makes each of its late links suspect. Eac
 | A router's own hint counts too, and a late link needs no further probes | 0.10, 0.11, 0.09, 0.10, 0.08, 0.12 | 742 |
 
 The first version missed the routers whose own hint was the second, and one late neighbor delays all exports of its part.
-The worst outages of those runs fell from 0.47, 1.21, 0.40, 0.30, 0.08 and 0.54 s to 0.20, 0.91, 0.34, 0.20, 0.08 and 0.24 s. Routing has since shortened that tail.
+The worst outages of those runs fell from 0.47, 1.21, 0.40, 0.30, 0.08 and 0.54 s to 0.20, 0.91, 0.34, 0.20, 0.08 and 0.24 s. A change that shortened that tail [was reverted](silent-default-hop.md).
 
 ## Cost
 
