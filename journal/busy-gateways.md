@@ -70,9 +70,12 @@ One real home beside 1,600 emulated ones failed over in 1.3 and 1.4 s, and in 1.
 | 52, two runs | Not kept; 52; 52 at 90 s | 1.3 and 1.4 s | 2.0; 2.5 s |
 | 250 | 101, 250, 250 | 1.3 s | Void: the sender fell 17 s behind, because it slept after each packet |
 | 250 | 46, 193, 207 | 1.4 s | 2.3; 2.5 s |
+| 250, two runs at a load of about 25 | 101, 250, and 249 or 250 at the end | 1.4 s | 2.0; 2.5 s |
 | 1,000 | No result | | |
 
-In the second run with 250, 43 homes stayed at the slow gateway, and the logs had 71 further selections about 19.8 s after the failure. Neither is traced. An unanswered review holds a gateway for a minute, which would explain the first.
+In the second run with 250, 43 homes stayed at the slow gateway, and the logs had 71 further selections about 19.8 s after the failure. Its logs were not kept, and it is not traced. In a later run, two homes
+had one such flow each, probably on the port of an earlier, pinned flow, and left the failed gateway after the same 20 s because no packet waited for it. So most of the 43 had probably selected the fast gateway while their new flows took the slow one.
+Port reuse cannot explain a constant 43 in both IP versions. Suspect the routes and pins after a voluntary change on a starved host.
 
 **The target of 2 s is missed at this packet rate.** The first lost packet leaves up to 0.5 s after the failure, the timeout and its polls take 0.9 to 1.3 s, and the next packet up to 0.5 s. At 20 packets/s, 50 homes had 1.4 and 1.5 s.
 
