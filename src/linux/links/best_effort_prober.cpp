@@ -238,10 +238,9 @@ void BestEffortProber::poll_interfaces(Instant now, const std::vector<NeighborSt
     const Segment& segment = segments.at(index);
     Duration idle_interval = is_stub ? kStubEchoInterval : kIdleEchoInterval;
     if (const Duration shared_interval = kSegmentEchoInterval * segment.neighbor_count;
-        shared_interval > idle_interval && link_layer_.has_beacons(neighbor.id)) {
+        shared_interval > idle_interval && link_layer_.has_beacons(neighbor.id) &&
+        link_driver_.watch_queue(index))
       idle_interval = shared_interval;
-      link_driver_.watch_queue(index);
-    }
     const bool is_overdue =
         is_busy && now >= link.probed_at + std::max(kMaxBusyNeighborEchoInterval, min_interval);
     // The first sign of a defect on an interface has all its neighbors probed, since they may share the

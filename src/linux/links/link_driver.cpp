@@ -202,9 +202,12 @@ bool LinkDriver::has_echo_request(InterfaceIndex index, Instant time) {
   return interface->echo_request_time > time;
 }
 
-void LinkDriver::watch_queue(InterfaceIndex index) {
-  if (const auto entry = active_interfaces_.find(index); entry != active_interfaces_.end())
-    entry->second.is_queue_watched = true;
+bool LinkDriver::watch_queue(InterfaceIndex index) {
+  const auto entry = active_interfaces_.find(index);
+  if (entry == active_interfaces_.end()) return false;
+  std::optional<bool>& is_watched = entry->second.is_queue_watched;
+  if (!is_watched) is_watched = has_ipv6_output_count(entry->second.name);
+  return *is_watched;
 }
 
 void LinkDriver::report_unsent_packets(Instant now, ActiveInterface& interface,
@@ -229,7 +232,7 @@ void LinkDriver::poll(Instant now, Instant event_time) {
     for (auto& [index, interface] : active_interfaces_) {
       const auto entry = counters.find(interface.name);
       if (entry == counters.end()) continue;
-      if (interface.is_queue_watched)
+      if (interface.is_queue_watched.value_or(false))
         report_unsent_packets(now, interface, entry->second.transmitted_packet_count);
       link_layer_.report_transmit_counter(now, index, entry->second.transmitted_packet_count);
       const InterfaceCounters& current = entry->second;

@@ -27,7 +27,7 @@ class LinkDriver {
     /// When the latest request of a neighbor's BestEffortProber arrived.
     Instant echo_request_time = Instant::min();
     /// See watch_queue.
-    bool is_queue_watched = false;
+    std::optional<bool> is_queue_watched;
     /// The packets passed to the queue minus those transmitted, when the queue last kept up.
     std::int64_t unsent_packet_count = INT64_MAX;
   };
@@ -55,8 +55,8 @@ class LinkDriver {
   /// Returns whether a request of a neighbor's BestEffortProber has arrived on the interface after `time`.
   [[nodiscard]] bool has_echo_request(InterfaceIndex index, Instant time);
   /// From now on, packets that the interface does not transmit count as user traffic too. That costs another
-  /// file for each sample.
-  void watch_queue(InterfaceIndex index);
+  /// file for each sample. Returns false if the kernel does not count them, like OpenWrt's for small flash.
+  bool watch_queue(InterfaceIndex index);
   [[nodiscard]] std::uint64_t get_send_failure_count() const { return send_failure_count_; }
 
  private:

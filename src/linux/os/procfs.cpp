@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <array>
 #include <charconv>
@@ -13,6 +14,7 @@ namespace vento {
 namespace {
 
 constexpr std::size_t kMaxFileSize = 16 << 20;
+constexpr const char* kIpv6CounterDirectory = "/proc/self/net/dev_snmp6/";
 /// Eight receive columns precede the transmit columns. Both start with the bytes and the packets.
 constexpr std::size_t kFirstTransmitColumn = 8;
 
@@ -68,8 +70,12 @@ std::map<std::string, InterfaceCounters> read_interface_counters() {
   return counters;
 }
 
+bool has_ipv6_output_count(const std::string& interface_name) {
+  return access((kIpv6CounterDirectory + interface_name).c_str(), R_OK) == 0;
+}
+
 std::uint64_t read_ipv6_output_count(const std::string& interface_name) {
-  const std::string table = read_file("/proc/self/net/dev_snmp6/" + interface_name, kMaxFileSize);
+  const std::string table = read_file(kIpv6CounterDirectory + interface_name, kMaxFileSize);
   std::uint64_t sum = 0;
   // Each row is a name, padding, a tab and a number.
   for (const char* name : {"Ip6OutRequests", "Ip6OutForwDatagrams"}) {

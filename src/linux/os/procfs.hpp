@@ -27,6 +27,7 @@ std::map<std::string, InterfaceCounters> read_interface_counters();
 /// Returns the IPv6 packets that the host has passed to the interface's queue. Some kernels count a forwarded
 /// one twice.
 std::uint64_t read_ipv6_output_count(const std::string& interface_name);
+bool has_ipv6_output_count(const std::string& interface_name);
 /// In clock ticks since the boot, summed over all processors.
 struct ProcessorTimes {
   std::uint64_t busy = 0;
