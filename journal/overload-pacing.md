@@ -87,8 +87,10 @@ The limiter needed 256 packets for a decision, and then let up to 256 a second p
 | Before, on two cores that other programs used too | 0 of 1 | 171 |
 | Before, on all cores | 1 of 1 | |
 | After, on two such cores | 1 of 6 | 189 to 519 |
+| Before, on two cores, at a load of 20 to 40 | 0 of 2 | 338, 463 |
+| After, likewise | 2 of 4 | 519, 533 |
 
-**It still fails.** The daemon got 1 to 3% of a core in the failed runs, and 4% in the one that held. There the filter held throughout, and the clean links' own 12 packets a second were about all that it could read.
+**It still fails.** The daemon got 1 to 3% of a core in the first five failed runs, and 4% in the one that held. There the filter held throughout, and the clean links' own 12 packets a second were about all that it could read.
 The next step is to drop the loop's packets before the daemon reads any, with a limit for each interface in nftables, and to measure on two idle cores.
 
 ## The slowest hops of a wave

@@ -66,6 +66,17 @@ Route floods among 10 to 12 routers on one segment sent up to 15,000 frames a se
 The campaign then failed 1 of the seeds 1 to 200 instead of 8, and that one lost packets to a stable address, without a full queue. The kept version also has a least spacing, and longer burst timeouts behind a queue.
 It passed 60 of 60 fresh seeds, four of them inconclusively.
 
+The spacing has a price on a larger segment. There, 24 routers that all hear each other join a chain of 40 (three seeds):
+
+| | `reachable_s` | `settled_s` | Undelivered packets |
+|---|---|---|---|
+| Before | 0.12, 0.09, 0.25 | 11.6, 13.5, 10.4 | 10, 4, 9 |
+| `15473a50`, which has other changes to merges too | 2.10, 2.09, 2.11 | 3.1, 4.1, 2.6 | 0, 0, 1 |
+| Not kept: the least spacing is at most 25 ms instead of 115 ms | 1.93, 0.09, 1.71 | 1.9, 3.4, 1.7 | 1, 1, 4 |
+
+We attribute the later routes to the spacing, but did not trace them. All pairs still exchange every route; one multicast for the segment would remove the cause.
+The queueing delay is also one value for the interface, so one slow station delays the bursts of the others for a few samples.
+
 ## The leaves of a late hub
 
 | Change | Result |

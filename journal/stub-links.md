@@ -56,7 +56,7 @@ Sixteen of their 22 frames a second were the best-effort echo requests and repli
 A stopped queue makes an interface look idle, so they also compare the kernel's count of IPv6 output with the transmit counter. The queue's backlog would need a netlink dump.
 
 On a host with a load of 50 to 150, 16 routers sent 5.7 to 17.6 frames a second in six runs, against 10.0 to 34.6 in three before. Two of three runs of a build with only the day's core changes had 130 and 145.
-With 40 routers, three runs had 40, 175 and 400, and one of `29eb2dc` had 45. In the two that we sampled, merges or the end of the busy period fell into the window. Neither that nor the target of 10 is settled by those runs.
+With 40 routers, three runs had 40, 175 and 400, and one of `29eb2dc` had 45. In the two that we sampled, merges or the end of the busy period fell into the window. One later run at a load of 20 had 15.5. **The target of 10 is missed.**
 
 ## One table and socket for the probers
 
