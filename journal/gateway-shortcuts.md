@@ -53,7 +53,8 @@ The last column has the other changes of this release. Among them is a limit of 
 | Leipzig, random rates | 1.249; 1.125 | | **1.199**; 1.110 |
 | Leipzig, fast backbone | 1.043; 1.059 | | 1.049; 1.069 |
 | Aachen, random rates | 1.139; 1.084 | | **1.140**; 1.117 |
-| guifi.net, random rates; then a fast backbone | 1.179; 1.073 and 1.007; 1.095 | | not run |
+| guifi.net, random rates; the last at `2a31ac69` | 1.179; 1.073 | | 1.025; 1.062 |
+| guifi.net, fast backbone | 1.007; 1.095 | | not run |
 | 1,900 nodes that join one by one, random rates | 1.587; 1.465 | | **1.284**; **1.491** |
 
 At 6,000 nodes, the kernel routes rose from a mean of 4.0 to between 5.1 and 5.8, and the most from 503 to 556. The control packets of a cold start and its first 20 s rose by 10 to 11%.
@@ -83,8 +84,18 @@ The next attempt needs an exporter state that is separate from the loss of the q
 
 ## Open
 
-- **A mesh that has grown misses both targets.** I chose among the options on planned starts, whose groups follow fast links, and measured growth last. Replies follow the hierarchy inside the home's
-  level-2 group, which is the likely cause; I did not separate the directions. Next, repeat the table of options on a grown hierarchy. The candidates are a shortcut that replaces a route if it is
-  a tenth cheaper, and routes to single homes from the first deviation on.
+**A mesh that has grown misses both targets.** I chose among the options on planned starts, whose groups follow fast links, and measured growth last. Its stretch varies much: another timing of
+the same scenario had 2.08 instead of 1.59 before the shortcuts. The static model on that hierarchy, in which the way out falls from 2.46 to 1.02:
+
+| Return routes | From the nearest gateway | Between pairs | Entries per node |
+|---|--:|--:|---|
+| The hierarchy | 1.75 | 1.57 | 0 |
+| The chosen ones | 1.55 | 1.52 | |
+| They also replace a route if they are a tenth cheaper | 1.39 | 1.50 | |
+| To each level-1 group, everywhere | 1.35 | 1.45 | 43 at each router |
+| To each home, from the first deviation on | 1.02 | 1.50 | 1.4, at most 330 |
+
+So routes to groups cannot reach 1.1 there, since the slow links are inside the level-1 groups. That takes routes to single homes, or groups that re-form along fast links. Only the latter would help pairs enough.
+
 - Ageing was not run.
 - The Freifunk graphs have multicast loss, which raises a cost and which the stretch ignores. That may be all of their remainder; it is not measured by itself.
