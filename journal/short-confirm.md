@@ -37,6 +37,11 @@ Eight meshes of 967 nodes at peak, cut out around the largest hubs of full-size 
 
 Changes 4 to 7 were not timed by themselves.
 
+**The gain does not carry over to full size.** Five seeds of 2,500 + 1,200 nodes settled after a median of 1.25 s before and 1.30 s after ([the third series](peak-merge-third-series.md)).
+The guess that the cut-out meshes represent it was wrong: there, Announce and the last leaves of the largest hub decide. The changes stay for the faults below.
+
+Two merges of 34 + 24 **real daemons,** with 50 and 75% upgraded from 0.3.0, settled after 0.68 and 0.56 s without a violation. They had 11 and 7 undelivered packets, probably from before the first route.
+
 ## Slow regions and faults
 
 300 + 280 nodes without CPU limits, one seed each. A region is 25 nodes whose links stall for up to 7 s, 95% of the time. The time is that at which half of the movers prefer their new locator.
@@ -74,6 +79,13 @@ One run each. The first four are 2,500 + 1,200 nodes at peak before these change
 | A bridge of 64 kbit/s | 0.43 | 2.46 |
 | NYC Mesh + Freifunk Leipzig at peak, with changes 1 to 3 | 0.31 | 0.96 |
 | 580 nodes, the bridge cut at one of 5 instants of the move for 0.5, 1.5 or 12 s; 15 runs, counted from its return | 0 to 0.21 | 0 to 0.69 |
+
+Not run: 28,000 + 12,000 nodes, the larger real graphs, and the acceptance cases at peak.
+
+## Open
+
+- A move that follows a merge within 2 s drains the old locators of both after its own Switch wave and 0.5 s, which can be less than the merge's 2 s. Change 7 makes that likelier. `Mover` should keep the end of the merge's drain as an instant.
+- When the kernel expires a draining locator before the daemon reports its identity, the checker counts the node as having left. `resume-before-lease-expiry.json` failed so under one timing, by 5 µs.
 
 ## What stands in the way
 

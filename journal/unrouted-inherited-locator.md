@@ -25,3 +25,6 @@ The checker saw the hub remove its own first, over 10 s after the fault. It now 
 The two remaining failures, in which the source of a flow has no route at all, are not traced.
 
 **Not built.** An export of each such locator would keep it reachable until its replacement, and avoid the remaining outage of up to 4 s.
+
+**A second failure of that scenario.** Under 3 of 24 timings of a later build, the hub still had its group. It spent 6 s on a reclaim, 3 s at a full group and 2 s in Notify, and its backlog held the leaves throughout,
+so stable flows were out for up to 16 s. Giving up the hub's locator changed nothing. Its wait now extends the backlog for only 4 s, and the worst outage of 36 timings is 10.2 s.
