@@ -423,7 +423,7 @@ bool PermitTable::has_outdated_route() const {
     const Entry& entry = item.second;
     return entry.is_selected()
                ? entry.installed.action != Action::kNone && awaited_routes_.contains(item.first)
-               : entry.drain == Drain::kReleased && entry.installed.action == Action::kDrop;
+               : entry.installed.action == Action::kDrop;
   });
 }
 

@@ -286,6 +286,19 @@ TEST_F(PermitTableTest, AWithdrawnRouteServesItsUsersIfTheEnclosingOneDrops) {
   EXPECT_EQ(walk_routes(0), kDrop);
 }
 
+TEST_F(PermitTableTest, TheDrainOfAFormerGroupDelaysARetirement) {
+  connect_nodes({{0, 1}});
+  install_path(kGroup, {0, 1}, kDrop);
+  PermitTable& table = *nodes.at(1).table;
+  EXPECT_FALSE(table.delays_retirement());
+  select_route(1, kGroup, kNoRoute);
+  EXPECT_TRUE(table.delays_retirement());
+  select_route(0, kGroup, kNoRoute);
+  advance_time(1s);
+  advance_time(1s);
+  EXPECT_FALSE(table.delays_retirement());
+}
+
 TEST_F(PermitTableTest, TheUsersOfAFormerHolderReachTheNextOne) {
   connect_nodes({{0, 1}, {1, 2}});
   install_path(kGroup, {1, 2}, kDrop);
