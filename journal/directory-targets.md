@@ -4,12 +4,12 @@ All figures are simulated, on seeds that no tuning had used unless marked, and w
 
 | Target | Result | State |
 |---|---|---|
-| 100 first contacts across the new bridge in 2 s | 1.95, 1.90, 1.97 at 300 + 150 nodes; one of those seeds found the fix below. 2.03 at full size (median of five seeds), against 2.06 before | Missed at full size; not confirmed on real daemons |
+| 100 first contacts across the new bridge in 2 s | 1.95, 1.90, 1.97 at 300 + 150 nodes; one of those seeds found the fix below. 2.03 at full size (median of five seeds), against 2.06 before | Missed at full size; real daemons took 1.6 to 4.9 s ([figures](../docs/performance.md)) |
 | 1,000 in 15 s | 11.3 at 1,000 + 1,000 nodes, without CPU limits | Not shown at the peak profile |
 | 120 local lookups a second take under 2% of the bridge | 1.5 and 1.9% | Met |
 | They do not slow those across | 1.21 and 1.21 s, against 1.36 and 0.73 without them | Within one or two retries |
 | 1,000 flows of 0.15 packets/s across the bridge | No violation at 200 + 100 nodes. Their packets take no airtime there | Met at that size |
-| A first packet in 3 and 6 round trips plus 30 ms | p90 2.1, p99 3.4 at 1,900 nodes | Not run at 6,000 or 40,000 |
+| A first packet in 3 and 6 round trips plus 30 ms | p90 2.1, p99 3.4 at 1,900 nodes and 100 a second; 2.8 and 6.7 at 6,000 and 200 a second. Neither had other traffic | p99 missed at 6,000. Not traced: one lost datagram costs a retry of 250 ms, which is 3.6 mean round trips. 40,000 was not run |
 | A block moves without a message per pair | [Inside the block](block-moves.md) | Pairs with an outsider remain |
 | A server with 6,000 correspondents uses 10% | 3.9%, with flows of 1 packet/s | Met |
 | 99% reach it within 3 s of a reboot | [3.2 s](reboot-notices.md) | Missed |
