@@ -423,7 +423,7 @@ bool PermitTable::has_outdated_route() const {
     const Entry& entry = item.second;
     return entry.is_selected()
                ? entry.installed.action != Action::kNone && awaited_routes_.contains(item.first)
-               : entry.installed.action == Action::kDrop;
+               : entry.drain != Drain::kBypassed && entry.installed.action == Action::kDrop;
   });
 }
 
