@@ -12,6 +12,7 @@ SIMULATOR = get_program_path("vento-sim")
 REPLAY_PATHS = sorted(Path(__file__).parent.glob("replays/*.json"))
 # The seed, a part of the violation's message, and the known issue.
 OPEN_SEEDS = [
+    (18, "during migrations in one window", "a mover removes a locator that an unmerged node still uses"),
     (416, "has no route", "a starting node puts the only link to another network on standby"),
     (660, "has no route", "a starting node puts all links to another network on standby"),
     (692, "has no route", "a starting node puts the only link to another network on standby"),
