@@ -1,5 +1,4 @@
-vento_add_module(daemon vento_config vento_control vento_device vento_dns vento_gateway vento_kernel vento_links vento_node vento_state vento_tunnel)
-target_compile_definitions(vento_daemon PUBLIC VENTO_VERSION="${PROJECT_VERSION}")
+vento_add_module(daemon vento_dns vento_reports)
 
 add_executable(ventod main.cpp)
 target_link_libraries(ventod PRIVATE vento_daemon)
@@ -21,7 +20,7 @@ endif()
 if(NOT VENTO_SANITIZE AND NOT CMAKE_CROSSCOMPILING)
   cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL set_property
     TARGET vento_config vento_control vento_daemon vento_device vento_gateway vento_sessions vento_kernel vento_links vento_log vento_os vento_state
-      vento_dns vento_names vento_topology
+      vento_dns vento_names vento_topology vento_drivers vento_reports
       vento_directory vento_tunnel vento_consensus vento_coordinator vento_placement vento_migration vento_node
     APPEND PROPERTY COMPILE_OPTIONS $<$<CONFIG:Release>:-Os>)
 endif()
@@ -29,9 +28,8 @@ endif()
 # The router builds use -Os. These modules are large and run rarely. See journal/router-toolchain.md.
 cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL set_property
   TARGET vento_config vento_control vento_gateway vento_sessions vento_state vento_topology vento_tunnel vento_ventoctl
-    vento_dns vento_names vento_consensus vento_placement vento_migration
+    vento_dns vento_names vento_consensus vento_placement vento_migration vento_reports
   APPEND PROPERTY COMPILE_OPTIONS $<$<CONFIG:MinSizeRel>:-Oz>)
 if(CMAKE_BUILD_TYPE STREQUAL MinSizeRel)
-  file(GLOB rarely_run_sources *reports.cpp gateway_driver.cpp name_conflict_*.cpp radio_driver.cpp main.cpp)
-  set_source_files_properties(${rarely_run_sources} PROPERTIES COMPILE_OPTIONS -Oz)
+  set_source_files_properties(main.cpp PROPERTIES COMPILE_OPTIONS -Oz)
 endif()

@@ -9,11 +9,11 @@
 
 #include "config/loader.hpp"
 #include "control/json.hpp"
-#include "gateway_reports.hpp"
-#include "mesh_reports.hpp"
 #include "node/bootstrap.hpp"
 #include "os/clock.hpp"
 #include "os/random_seed.hpp"
+#include "reports/gateway_reports.hpp"
+#include "reports/mesh_reports.hpp"
 
 namespace vento {
 namespace {

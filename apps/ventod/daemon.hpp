@@ -4,12 +4,12 @@
 #include "config/command_line.hpp"
 #include "control/control_server.hpp"
 #include "dns/dns_server.hpp"
-#include "host_monitor.hpp"
+#include "drivers/membership_driver.hpp"
+#include "drivers/name_conflict_table.hpp"
 #include "links/neighbor_probers.hpp"
-#include "membership_driver.hpp"
-#include "name_conflict_table.hpp"
 #include "os/service_notifier.hpp"
-#include "reports.hpp"
+#include "reports/host_monitor.hpp"
+#include "reports/reports.hpp"
 #include "tunnel/no_route_notifier.hpp"
 
 namespace vento {

@@ -1,4 +1,4 @@
-#include "name_conflict_file.hpp"
+#include "drivers/name_conflict_file.hpp"
 
 #include <fmt/core.h>
 #include <sys/stat.h>

@@ -1,4 +1,4 @@
-#include "membership_driver.hpp"
+#include "drivers/membership_driver.hpp"
 
 #include <fmt/format.h>
 

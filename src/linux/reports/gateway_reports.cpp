@@ -1,4 +1,4 @@
-#include "gateway_reports.hpp"
+#include "reports/gateway_reports.hpp"
 
 #include "control/json.hpp"
 #include "os/clock.hpp"

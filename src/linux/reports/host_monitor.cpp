@@ -1,4 +1,4 @@
-#include "host_monitor.hpp"
+#include "reports/host_monitor.hpp"
 
 namespace vento {
 namespace {

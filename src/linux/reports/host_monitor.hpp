@@ -1,7 +1,7 @@
 // Keeps the HostReport of the node current.
 #pragma once
 
-#include "gateway_driver.hpp"
+#include "drivers/gateway_driver.hpp"
 #include "os/procfs.hpp"
 #include "topology/host_report.hpp"
 

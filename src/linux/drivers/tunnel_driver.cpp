@@ -1,4 +1,4 @@
-#include "tunnel_driver.hpp"
+#include "drivers/tunnel_driver.hpp"
 
 #include <netinet/ip6.h>
 

@@ -1,4 +1,4 @@
-#include "mesh_reports.hpp"
+#include "reports/mesh_reports.hpp"
 
 #include "control/json.hpp"
 #include "os/clock.hpp"

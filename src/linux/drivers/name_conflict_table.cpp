@@ -1,4 +1,4 @@
-#include "name_conflict_table.hpp"
+#include "drivers/name_conflict_table.hpp"
 
 #include <boost/container_hash/hash.hpp>
 

@@ -1,4 +1,4 @@
-#include "session_driver.hpp"
+#include "drivers/session_driver.hpp"
 
 #include <netinet/icmp6.h>
 #include <netinet/ip6.h>

@@ -1,4 +1,4 @@
-#include "reports.hpp"
+#include "reports/reports.hpp"
 
 #include <fnmatch.h>
 #include <net/if.h>

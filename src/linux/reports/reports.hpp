@@ -1,15 +1,15 @@
 // The replies of the control socket.
 #pragma once
 
-#include "gateway_driver.hpp"
+#include "drivers/gateway_driver.hpp"
+#include "drivers/membership_driver.hpp"
+#include "drivers/tunnel_driver.hpp"
 #include "kernel/kernel.hpp"
 #include "links/link_driver.hpp"
 #include "links/radio_driver.hpp"
-#include "membership_driver.hpp"
 #include "names/name_service.hpp"
 #include "node/node.hpp"
 #include "state/state_store.hpp"
-#include "tunnel_driver.hpp"
 
 namespace vento {
 

@@ -2,7 +2,7 @@
 // `cancel-drain`.
 #pragma once
 
-#include "gateway_driver.hpp"
+#include "drivers/gateway_driver.hpp"
 
 namespace vento {
 

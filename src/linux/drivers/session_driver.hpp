@@ -2,6 +2,7 @@
 // and leases, which also record the sessions for the next daemon.
 #pragma once
 
+#include "drivers/tunnel_driver.hpp"
 #include "gateway/connection_pinner.hpp"
 #include "gateway/edge_firewall.hpp"
 #include "gateway/gateway_route_table.hpp"
@@ -9,7 +10,6 @@
 #include "gateway/icmp_socket.hpp"
 #include "gateway/tunnel_sampler.hpp"
 #include "tunnel/no_route_notifier.hpp"
-#include "tunnel_driver.hpp"
 
 namespace vento {
 

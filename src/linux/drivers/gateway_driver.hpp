@@ -4,6 +4,7 @@
 // While the firewall cannot be installed, the node announces nothing and gives its LAN no addresses.
 #pragma once
 
+#include "drivers/session_driver.hpp"
 #include "gateway/advertisement_listener.hpp"
 #include "gateway/carrier_address.hpp"
 #include "gateway/connection_limiter.hpp"
@@ -11,7 +12,6 @@
 #include "gateway/forwarding_probe.hpp"
 #include "gateway/gateway_monitor.hpp"
 #include "gateway/ipv4_settings.hpp"
-#include "session_driver.hpp"
 
 namespace vento {
 

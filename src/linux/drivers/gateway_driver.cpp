@@ -1,4 +1,4 @@
-#include "gateway_driver.hpp"
+#include "drivers/gateway_driver.hpp"
 
 #include <fmt/format.h>
 

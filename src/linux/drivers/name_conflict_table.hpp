@@ -4,8 +4,8 @@
 // router that has left for good. A reboot leaves no route, and NameConflictFile then applies.
 #pragma once
 
+#include "drivers/name_conflict_file.hpp"
 #include "gateway/route_message.hpp"
-#include "name_conflict_file.hpp"
 #include "names/name_service.hpp"
 
 namespace vento {
