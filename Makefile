@@ -1,6 +1,7 @@
 # Entry points for Debian 12. Each target installs the packages that it needs. See docs/development.md.
 
 JOBS ?= $(shell nproc)
+CAMPAIGN_JOBS ?= $(JOBS)
 FUZZ_SECONDS ?= 60
 # Debian's python3-* packages are visible only to Debian's interpreter.
 PYTHON ?= /usr/bin/python3
@@ -72,21 +73,21 @@ lint: configure-fuzz
 	run-clang-tidy-$(CLANG_VERSION) -j $(JOBS) -p build/fuzz -quiet -extra-arg=-fno-caret-diagnostics
 
 # Most steps end with a few long jobs, so sequences that use separate build directories overlap.
-# The tests of real daemons depend on timing, and run alone.
+# The campaign ends last, so it gets every core. The tests of real daemons depend on timing, and run alone.
 test:
 	@tools/install-packages $(sort $(BUILD_PACKAGES) $(CLANG_PACKAGES) $(FORMAT_PACKAGES) $(LINT_PACKAGES) \
 		$(TEST_PACKAGES) $(ROUTER_PACKAGES) $(RADIO_PACKAGES) $(MODEL_PACKAGES))
 	mkdir -p build
 	printf '%s\n' 'lint fuzz' 'test-unit test-campaign' 'test-sanitize test-models' router-build | \
-		xargs -L 1 -P 0 sh -c '$(MAKE) "$$@" JOBS=$$((($(JOBS) + 1) / 2)) FUZZ_SECONDS=10 >build/$$1.log 2>&1 \
-			&& echo "passed: $$*" || { cat build/$$1.log; exit 1; }' sh
+		xargs -L 1 -P 0 sh -c '$(MAKE) "$$@" JOBS=$$((($(JOBS) + 1) / 2)) CAMPAIGN_JOBS=$(JOBS) FUZZ_SECONDS=10 \
+			>build/$$1.log 2>&1 && echo "passed: $$*" || { cat build/$$1.log; exit 1; }' sh
 	$(MAKE) test-system
 
 test-unit: build-tests
 	$(CTEST) build
 
 test-campaign: build-tests
-	tools/run-campaign --jobs $(JOBS)
+	tools/run-campaign --jobs $(CAMPAIGN_JOBS)
 
 test-sanitize: build-packages
 	@tools/install-packages $(CLANG_PACKAGES)
