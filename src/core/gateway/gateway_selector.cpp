@@ -108,6 +108,7 @@ void GatewaySelector::replace_gateway(Instant now, GatewayId id, std::uint32_t i
 void GatewaySelector::clear_suspicion() {
   failure_time_ = silence_start_ = kNever;
   next_probe_ = {};
+  echo_extension_ = {};
   has_refused_ = is_bypassed_ = false;
   alternatives_.clear();
   refusing_ids_.clear();
@@ -175,9 +176,10 @@ std::vector<GatewayId> GatewaySelector::list_eligible_gateways(Instant now, cons
   std::erase(ids, gateway_);
   if (std::max(client_count_, input.max_client_count) < kMinCrowdSize) return ids;
   // Near gateways may be slow because all clients of a failed one arrive at once. They get one to two
-  // timeouts of a lookup, which keeps an outage under 12 s.
+  // timeouts of a lookup. The extension by echo replies counts towards that, which keeps an outage under 12
+  // s.
   if (failure_time_ != kNever &&
-      now >= failure_time_ + kMaxRoundTrip * static_cast<int>(1024 + nonce_ % 1024) / 1024)
+      now + echo_extension_ >= failure_time_ + kMaxRoundTrip * static_cast<int>(1024 + nonce_ % 1024) / 1024)
     return ids;
   std::uint32_t min_cost = UINT32_MAX;
   for (const auto& [id, cost] : input.costs) {
@@ -336,8 +338,9 @@ bool GatewaySelector::needs_echo_request(Instant now) const {
 }
 
 void GatewaySelector::handle_echo_reply(Instant now, GatewayId sender) {
-  if (sender == gateway_ && needs_echo_request(now))
-    failure_time_ = std::max(failure_time_, now + get_timeout());
+  if (sender != gateway_ || !needs_echo_request(now)) return;
+  echo_extension_ += now + get_timeout() - failure_time_;
+  failure_time_ = now + get_timeout();
 }
 
 SessionMessage GatewaySelector::make_request(Instant now) const {

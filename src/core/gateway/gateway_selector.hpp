@@ -190,6 +190,8 @@ class GatewaySelector {
   bool is_renewal_pending_ = false;
   /// When the gateway counts as failed unless it answers. kNever while it is not suspected.
   Instant failure_time_ = kNever;
+  /// By how much echo replies have postponed `failure_time_`.
+  Duration echo_extension_{};
   /// When the current suspicion began, or kNever.
   Instant silence_start_ = kNever;
   bool has_refused_ = false;

@@ -304,6 +304,21 @@ TEST_F(GatewaySelectorTest, EchoRepliesPostponeTheFailoverForARestart) {
   EXPECT_EQ(selector.get_gateway(), 2U);
 }
 
+TEST_F(GatewaySelectorTest, EchoRepliesAndTheWaitForNearGatewaysTakeUnder12SecondsTogether) {
+  input.candidates = {1, 2, 3};
+  input.costs = {{1, 20}, {2, 40}, {3, 540}};
+  input.max_client_count = 300;
+  // The greatest random delay.
+  selector = GatewaySelector(false, 1023);
+  run_for(1s);
+  accepting = {3};
+  for (const Instant end = now + 12s; now < end;) {
+    run_for(kSelectorPollInterval);
+    selector.handle_echo_reply(now, 1);
+  }
+  EXPECT_EQ(selector.get_gateway(), 3U);
+}
+
 TEST_F(GatewaySelectorTest, SlowFirstReplyDoesNotDelayTheFailover) {
   selector.forget_gateway();
   input = {.candidates = {1, 2}, .is_required = true};
