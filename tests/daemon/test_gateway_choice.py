@@ -192,6 +192,16 @@ def test_udp_flows_leave_a_silent_gateway_and_do_not_return(town):
     assert all(flow.query_source(5) == far_uplink.addresses[flow.address] for flow in flows)
 
 
+def test_udp_flows_in_a_tracking_zone_leave_a_silent_gateway(town):
+    router, host, near_uplink, far_uplink = town
+    rules = "chain c { type filter hook prerouting priority raw; meta nfproto ipv4 ct zone set 7; }"
+    router.run_command("nft -f -", stdin_text=f"table inet zones {{\n{rules}\n}}\n")
+    flows = [UdpFlow(host, SERVERS[1])]
+    near_uplink.wait_for_flows(flows)
+    drop_tunnel_packets(near_uplink.router)
+    far_uplink.wait_for_flows(flows, 10)
+
+
 def test_handshakes_that_a_silent_gateway_lost_complete_through_the_next(town):
     router, host, near_uplink, far_uplink = town
     drop_tunnel_packets(near_uplink.router)

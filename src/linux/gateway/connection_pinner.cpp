@@ -270,6 +270,7 @@ void ConnectionPinner::set_state(Instant now, const State& state, const Site& si
     site_.reset();
     retains_ipv6_flows_ = retentions_[0].has_value();
     replace_tables(state, site);
+    released_flow_keys_.clear();
     // The new table's counters are 0.
     for (std::optional<Retention>& retention : retentions_) {
       if (retention) retention->sent_count = retention->received_count = 0;
@@ -324,8 +325,13 @@ void ConnectionPinner::remove_connections(Instant now) {
   if (!state_ || !state_->at(1).has_former_gateway || retentions_[1] || now < next_flow_read_) return;
   next_flow_read_ = now + kFormerFlowLifetime / 10;
   std::vector<Ipv4Flow> flows;
-  for (const Bytes& key : table_.read_elements(kFormerFlowSet))
-    std::memcpy(&flows.emplace_back(), key.data(), std::min(key.size(), sizeof(Ipv4Flow)));
+  // A released flow stays in the set for kFormerFlowLifetime, and may have no entry meanwhile.
+  const std::set<Bytes> previous_keys = std::exchange(released_flow_keys_, {});
+  for (const Bytes& key : table_.read_elements(kFormerFlowSet)) {
+    released_flow_keys_.insert(key);
+    if (!previous_keys.contains(key))
+      std::memcpy(&flows.emplace_back(), key.data(), std::min(key.size(), sizeof(Ipv4Flow)));
+  }
   release_flows(flows, state_->at(1).ipv4_addresses.at(state_->at(1).slot ^ 1));
 }
 

@@ -98,6 +98,8 @@ class ConnectionPinner {
   bool retains_ipv6_flows_ = false;
   std::vector<std::function<void()>> queued_removals_;
   Instant next_flow_read_{};
+  /// The elements of the set of former flows at the last read.
+  std::set<Bytes> released_flow_keys_;
   /// For each IP version, whether the kernel may have the rules.
   std::array<bool, 2> has_rules_{};
 };

@@ -48,6 +48,18 @@ void put_original_tuple(nlmsghdr& message, const Ipv4Flow& flow) {
   for (nlattr* attribute : {ports, tuple}) mnl_attr_nest_end(&message, attribute);
 }
 
+void queue_lease_dump(NetlinkClient& client, std::uint32_t lease) {
+  nlmsghdr& message = queue_connection_request(client, IPCTNL_MSG_CT_GET, AF_INET, NLM_F_DUMP);
+  // Before Linux 5.8, the kernel ignores this filter.
+  nlattr* tuple = mnl_attr_nest_start(&message, CTA_TUPLE_REPLY);
+  nlattr* addresses = mnl_attr_nest_start(&message, CTA_TUPLE_IP);
+  put_attribute(message, CTA_IP_V4_DST, htonl(lease));
+  for (nlattr* attribute : {addresses, tuple}) mnl_attr_nest_end(&message, attribute);
+  nlattr* filter = mnl_attr_nest_start(&message, CTA_FILTER);
+  put_attribute(message, CTA_FILTER_REPLY_FLAGS, kDestinationFilterFlag);
+  mnl_attr_nest_end(&message, filter);
+}
+
 /// Executes the query that `client` has queued, and removes the entries for which `is_selected` returns true.
 void remove_queried_connections(NetlinkClient& client, std::uint8_t family,
                                 const std::function<bool(const NetlinkAttributes&)>& is_selected) {
@@ -80,15 +92,7 @@ void remove_marked_ipv6_flows(std::uint32_t bit) {
 
 void remove_lease_connections(std::uint32_t lease) {
   NetlinkClient client(NETLINK_NETFILTER);
-  nlmsghdr& message = queue_connection_request(client, IPCTNL_MSG_CT_GET, AF_INET, NLM_F_DUMP);
-  // Before Linux 5.8, the kernel ignores this filter.
-  nlattr* tuple = mnl_attr_nest_start(&message, CTA_TUPLE_REPLY);
-  nlattr* addresses = mnl_attr_nest_start(&message, CTA_TUPLE_IP);
-  put_attribute(message, CTA_IP_V4_DST, htonl(lease));
-  for (nlattr* attribute : {addresses, tuple}) mnl_attr_nest_end(&message, attribute);
-  nlattr* filter = mnl_attr_nest_start(&message, CTA_FILTER);
-  put_attribute(message, CTA_FILTER_REPLY_FLAGS, kDestinationFilterFlag);
-  mnl_attr_nest_end(&message, filter);
+  queue_lease_dump(client, lease);
   remove_queried_connections(client, AF_INET,
                              [&](const NetlinkAttributes& entry) { return has_lease(entry, lease); });
 }
@@ -96,14 +100,22 @@ void remove_lease_connections(std::uint32_t lease) {
 void release_flows(const std::vector<Ipv4Flow>& flows, std::uint32_t lease) {
   if (flows.empty()) return;
   NetlinkClient client(NETLINK_NETFILTER);
+  std::size_t entry_count = 0;
+  const auto is_released = [&](const NetlinkAttributes& entry) {
+    ++entry_count;
+    const bool is_answered =
+        (ntohl(entry.get_value<std::uint32_t>(CTA_STATUS).value_or(0)) & IPS_SEEN_REPLY) != 0;
+    return has_lease(entry, lease) &&
+           (has_protocol(entry, IPPROTO_UDP) || (has_protocol(entry, IPPROTO_TCP) && !is_answered));
+  };
   for (const Ipv4Flow& flow : flows) {
     put_original_tuple(queue_connection_request(client, IPCTNL_MSG_CT_GET, AF_INET), flow);
-    remove_queried_connections(client, AF_INET, [&](const NetlinkAttributes& entry) {
-      const bool is_answered =
-          (ntohl(entry.get_value<std::uint32_t>(CTA_STATUS).value_or(0)) & IPS_SEEN_REPLY) != 0;
-      return has_lease(entry, lease) && !(is_answered && flow.protocol == IPPROTO_TCP);
-    });
+    remove_queried_connections(client, AF_INET, is_released);
   }
+  if (entry_count == flows.size()) return;
+  // A query by tuple searches only zone 0. A rule that records the zone would need CONFIG_NF_CONNTRACK_ZONES.
+  queue_lease_dump(client, lease);
+  remove_queried_connections(client, AF_INET, is_released);
 }
 
 }  // namespace vento

@@ -1,8 +1,8 @@
 // Removes entries of the kernel's connection tracking. The next packet of such a connection is its first one
 // again. Without CONFIG_NF_CT_NETLINK, the entries only time out.
 //
-// All but release_flows walk the kernel's whole hash table, under a lock that all namespaces of the host
-// share.
+// They walk the kernel's whole hash table, under a lock that all namespaces of the host share. release_flows
+// does so only if one of its flows has no entry in the default zone.
 #pragma once
 
 #include "os/nftables.hpp"
