@@ -1,6 +1,7 @@
 """Link attributes and link operations, as programs inside the namespaces see them."""
 
 import json
+import signal
 import socket
 import time
 
@@ -15,6 +16,7 @@ from lab_fixtures import (
     write_scenario,
 )
 from vento_lab import LabError, Mesh, Operation, parse_scenario
+from vento_lab.verdict import derive_lines
 
 PORT = 9000
 for_both_link_kinds = pytest.mark.parametrize("delay_ms", [0, 1], ids=["redirected", "relayed"])
@@ -135,6 +137,27 @@ def test_flow_packets_that_overflow_a_queue_are_recorded(tmp_path):
         assert mesh.wait_until_settled()
         mesh.mark_time_zero()
         assert mesh.wait_until(lambda: '"queue_overflow"' in mesh.record.path.read_text(), 30)
+
+
+@pytest.mark.parametrize("stalled_workers", [["relay"], ["traffic"], ["relay", "traffic"]])
+def test_stall_of_the_lab_overflows_no_queue(tmp_path, stalled_workers):
+    # In the stall, each link is offered over three times the size of its queue, at a third of its rate.
+    flows = [{"source": 0, "target": 2, "rate_pps": 100}] * 10
+    document = create_chain(3, {"rate_kbit": 8000}, flows=flows)
+    document["links"][1]["rate_kbit"] = 4000
+    with Mesh(parse_scenario(document), StaticChain(3), record_directory=tmp_path / "record") as mesh:
+        wait_until_ready(mesh)
+        mesh.mark_time_zero()
+        time.sleep(0.3)
+        workers = {"relay": mesh.network.relays[0], "traffic": mesh.observer.traffic}
+        for signal_number in (signal.SIGSTOP, signal.SIGCONT):
+            for name in stalled_workers:
+                workers[name].send_signal(signal_number)
+            time.sleep(0.4)
+        mesh.finish_record()
+    lines = [line for line in derive_lines(mesh.scenario, [tmp_path / "record"]) if line["type"] == "flow"]
+    assert sum(line["sent_count"] for line in lines) > 1000
+    assert sum(line["lost_count"] for line in lines) == 0
 
 
 def test_segment_is_one_interface_whose_links_fail_separately(tmp_path):

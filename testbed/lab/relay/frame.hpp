@@ -32,6 +32,10 @@ struct FrameInfo {
   FrameKind kind = FrameKind::kOther;
   bool is_multicast = false;
   std::size_t size = 0;
+  /// See support/lag.hpp.
+  double lag_s = 0;
+
+  [[nodiscard]] bool is_flow() const { return kind == FrameKind::kFlow || kind == FrameKind::kStableFlow; }
 };
 
 /// Removes a `Header` from the front of `bytes`. Returns a default one if `bytes` is too short.

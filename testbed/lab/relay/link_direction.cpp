@@ -12,29 +12,33 @@ void LinkDirection::set_attributes(const LinkAttributes& attributes) {
 
 Delivery LinkDirection::transmit_frame(const FrameInfo& frame, double now_s, std::mt19937_64& generator) {
   const bool is_limited = attributes_.rate_kbit > 0 && frame.kind != FrameKind::kStableFlow;
-  const auto wait_s = is_limited ? take_airtime(frame, medium_, queue_, now_s, generator) : 0;
-  return wait_s ? propagate_frame(frame, now_s, *wait_s, generator) : Delivery{.has_overflowed = true};
+  const auto transmission = is_limited ? take_airtime(frame, medium_, queue_, now_s, generator)
+                                       : Transmission{.lag_s = frame.lag_s};
+  return transmission ? propagate_frame(frame, now_s, *transmission, generator)
+                      : Delivery{.has_overflowed = true};
 }
 
-std::optional<double> LinkDirection::take_airtime(const FrameInfo& frame, Medium& medium,
-                                                  TransmitQueue& queue, double now_s,
-                                                  std::mt19937_64& generator) const {
-  if (frame.kind == FrameKind::kProbe) return 0;
+std::optional<Transmission> LinkDirection::take_airtime(const FrameInfo& frame, Medium& medium,
+                                                        TransmitQueue& queue, double now_s,
+                                                        std::mt19937_64& generator) const {
+  if (frame.kind == FrameKind::kProbe) return Transmission{};
   const double rate_kbit =
       attributes_.rate_kbit > 0 ? std::min(attributes_.rate_kbit, medium.rate_kbit) : medium.rate_kbit;
   const double max_byte_count =
       frame.kind == FrameKind::kControl ? attributes_.control_queue_byte_count : kQueueByteCount;
-  return queue.add_frame(medium, frame.size, rate_kbit, max_byte_count, now_s, generator);
+  return queue.add_frame(medium, frame, rate_kbit, max_byte_count, now_s, generator);
 }
 
-Delivery LinkDirection::propagate_frame(const FrameInfo& frame, double now_s, double wait_s,
+Delivery LinkDirection::propagate_frame(const FrameInfo& frame, double now_s, Transmission transmission,
                                         std::mt19937_64& generator) {
   if (attributes_.rate_kbit > 0 && frame.kind == FrameKind::kControl) {
     if (control_byte_count_ == 0) first_control_frame_s_ = now_s;
     control_byte_count_ += frame.size;
   }
   if (is_blocked_) return {};
-  Delivery delivery{.copy_count = 1, .delay_s = wait_s + attributes_.delay_ms / 1000};
+  Delivery delivery{.copy_count = 1,
+                    .delay_s = transmission.wait_s + attributes_.delay_ms / 1000,
+                    .lag_s = transmission.lag_s};
   if (frame.kind != FrameKind::kControl && frame.kind != FrameKind::kOther) return delivery;
   if (frame.kind == FrameKind::kControl) {
     delivery.delay_s += attributes_.control_delay_ms / 1000;

@@ -37,6 +37,8 @@ struct Delivery {
   /// 0 if the frame is dropped.
   int copy_count = 0;
   double delay_s = 0;
+  /// The frame's lag if it is delivered after `delay_s`.
+  double lag_s = 0;
   bool has_overflowed = false;
 };
 
@@ -51,11 +53,12 @@ class LinkDirection {
   void set_blocked(bool is_blocked) { is_blocked_ = is_blocked; }
   /// Sends a frame on a link that shares no airtime.
   Delivery transmit_frame(const FrameInfo& frame, double now_s, std::mt19937_64& generator);
-  /// Returns the time until a frame for this link has been sent on `medium`, or no value if `queue` is full.
-  std::optional<double> take_airtime(const FrameInfo& frame, Medium& medium, TransmitQueue& queue,
-                                     double now_s, std::mt19937_64& generator) const;
-  /// Applies all other attributes to a frame that has been sent `wait_s` after `now_s`.
-  Delivery propagate_frame(const FrameInfo& frame, double now_s, double wait_s, std::mt19937_64& generator);
+  /// Sends a frame for this link on `medium`. Returns no value if `queue` is full.
+  std::optional<Transmission> take_airtime(const FrameInfo& frame, Medium& medium, TransmitQueue& queue,
+                                           double now_s, std::mt19937_64& generator) const;
+  /// Applies all other attributes to a frame whose `transmission` was requested at `now_s`.
+  Delivery propagate_frame(const FrameInfo& frame, double now_s, Transmission transmission,
+                           std::mt19937_64& generator);
   /// Returns the control bytes that used the limited rate since the previous call, lost frames included.
   /// To keep the record small, a link of 1 Mbit/s or more returns 0 until it has 1 KiB or a frame of 2 s ago.
   std::size_t take_control_byte_count(double now_s);

@@ -1,10 +1,8 @@
 // vento-lab-relay applies the attributes of many links. It runs in a namespace that holds one port (a veth or
 // VXLAN device) for each link end, and copies frames between the two ports of a link with one packet socket.
 #include <linux/if_packet.h>
-#include <linux/sockios.h>
 #include <net/ethernet.h>
 #include <netinet/in.h>
-#include <sys/ioctl.h>
 
 #include <asio/post.hpp>
 #include <map>
@@ -12,6 +10,7 @@
 
 #include "relay/link_direction.hpp"
 #include "relay/tunnel_meter.hpp"
+#include "support/lag.hpp"
 #include "support/line_writer.hpp"
 #include "support/worker.hpp"
 
@@ -62,6 +61,7 @@ class Relay {
       check_result(setsockopt(socket_.native_handle(), SOL_PACKET, option, &enabled, sizeof enabled),
                    "configure the packet socket");
     }
+    enable_arrival_timestamps(socket_.native_handle());
     set_receive_buffer_size(socket_.native_handle(), kSocketBufferSize);
     set_send_buffer_size(socket_.native_handle(), kSocketBufferSize);
   }
@@ -110,21 +110,19 @@ class Relay {
     int interface_index;
     OffloadHeader offload{};
     std::vector<std::uint8_t> bytes{};
+    /// The lag of a flow packet that is sent on time.
+    std::optional<double> lag_s{};
   };
 
   void receive_frames() {
     int count = 0;
     for (; count < kReceiveBatchSize; ++count) {
-      sockaddr_ll source{};
-      socklen_t source_size = sizeof source;
-      const auto size = recvfrom(socket_.native_handle(), buffer_.data(), buffer_.size(), MSG_DONTWAIT,
-                                 reinterpret_cast<sockaddr*>(&source), &source_size);
-      if (size < 0 && errno == EAGAIN) break;
-      const auto bytes = std::span(buffer_).first(check_result(size, "receive a frame"));
-      if (count == kReceiveBatchSize - 1) measure_backlog();
-      if (const auto port = ports_.find(source.sll_ifindex); port != ports_.end()) {
-        forward_frame(port->second, bytes);
-      }
+      const Reception reception = receive_packet(socket_.native_handle(), buffer_);
+      if (reception.bytes.empty()) break;
+      measure_backlog(reception.wait_s);
+      const int index = reinterpret_cast<const sockaddr_ll&>(reception.source).sll_ifindex;
+      if (const auto port = ports_.find(index); port != ports_.end())
+        forward_frame(port->second, reception.bytes, reception.wait_s);
     }
     send_due_frames();
     if (count == 0 || !can_sleep_) {
@@ -137,69 +135,62 @@ class Relay {
     asio::post(worker_.get_context(), [this] { receive_frames(); });
   }
 
-  /// Returns for how long the last frame waited in the socket.
-  std::chrono::duration<double> read_backlog() {
-    timespec arrival{};
-    if (ioctl(socket_.native_handle(), SIOCGSTAMPNS, &arrival) < 0) return {};
-    return std::chrono::system_clock::now().time_since_epoch() -
-           (arrival.tv_sec * 1s + arrival.tv_nsec * 1ns);
-  }
-
-  /// Frames that waited for the relay enter a queue together, so the event states that wait.
   void record_overflow(const Port& port, const PortLink& link, const FrameInfo& frame) {
-    if (frame.kind != FrameKind::kFlow && frame.kind != FrameKind::kStableFlow) return;
-    const std::string detail = "on link " + std::to_string(link.index) + ", " +
-                               std::to_string(std::lround(read_backlog() / 1ms)) +
-                               " ms after the frame reached the relay";
+    if (!frame.is_flow()) return;
+    const std::string detail = "on link " + std::to_string(link.index) + ", with a lag of " +
+                               std::to_string(std::lround(frame.lag_s * 1000)) + " ms";
     const Json line{{"type", "event"},          {"t", worker_.get_time()}, {"node", port.sender},
                     {"kind", "queue_overflow"}, {"detail", detail},        {"value", 0}};
     record_.write_line(line.dump());
   }
 
-  void measure_backlog() {
-    if (worker_.get_time() < 0) return;
-    const std::chrono::duration<double> backlog = read_backlog();
+  void measure_backlog(double backlog_s) {
+    constexpr double kMinIncreaseS = 0.01;
     // A frame of the set-up waits until the run starts.
-    if (backlog < max_backlog_ + 10ms || backlog.count() > worker_.get_time()) return;
-    max_backlog_ = backlog;
-    const Json line{{"type", "metric"},
-                    {"t", worker_.get_time()},
-                    {"name", "relay_backlog_max_s"},
-                    {"value", backlog.count()}};
+    if (backlog_s < max_backlog_s_ + kMinIncreaseS || backlog_s > worker_.get_time()) return;
+    max_backlog_s_ = backlog_s;
+    const Json line{
+        {"type", "metric"}, {"t", worker_.get_time()}, {"name", "relay_backlog_max_s"}, {"value", backlog_s}};
     record_.write_line(line.dump());
   }
 
-  void forward_frame(Port& port, std::span<const std::uint8_t> bytes) {
+  /// `lag_s` is the time since the frame reached the socket.
+  void forward_frame(Port& port, std::span<const std::uint8_t> bytes, double lag_s) {
     const double now_s = worker_.get_time();
     const auto offload = take_header<OffloadHeader>(bytes);
     if (port.remote_host) {
       if (bytes.size() < sizeof(TunnelHeader)) return;
-      tunnels_.receive_header(port.links.front().index, *port.remote_host, take_header<TunnelHeader>(bytes),
-                              now_s);
+      lag_s = tunnels_.receive_header(port.links.front().index, *port.remote_host,
+                                      take_header<TunnelHeader>(bytes), now_s);
       if (bytes.empty()) return;
     }
-    const FrameInfo frame = classify_frame(bytes);
+    FrameInfo frame = classify_frame(bytes);
+    frame.lag_s = lag_s + (frame.is_flow() ? read_lag_s(bytes) : 0);
     std::span<const std::uint8_t> addresses = bytes;
     const auto destination = take_header<MacAddress>(addresses);
     if (port.is_shared) port.sender_address = take_header<MacAddress>(addresses);
     // The copies of a multicast share one transmission.
-    std::optional<double> wait_s;
+    std::optional<Transmission> transmission;
     for (PortLink& link : port.links) {
       if (port.is_shared && !frame.is_multicast && ports_.at(link.peer_index).sender_address != destination)
         continue;
-      if (port.medium != nullptr && !wait_s) {
-        wait_s = link.direction.take_airtime(frame, *port.medium, port.queue, now_s, generator_);
-        if (!wait_s) {
+      if (port.medium != nullptr && !transmission) {
+        transmission = link.direction.take_airtime(frame, *port.medium, port.queue, now_s, generator_);
+        if (!transmission) {
           record_overflow(port, link, frame);
           return;
         }
       }
-      const Delivery delivery = wait_s ? link.direction.propagate_frame(frame, now_s, *wait_s, generator_)
-                                       : link.direction.transmit_frame(frame, now_s, generator_);
+      const Delivery delivery = transmission
+                                    ? link.direction.propagate_frame(frame, now_s, *transmission, generator_)
+                                    : link.direction.transmit_frame(frame, now_s, generator_);
       if (delivery.has_overflowed) record_overflow(port, link, frame);
       for (int copy = 0; copy < delivery.copy_count; ++copy) {
         queue_.emplace(now_s + delivery.delay_s,
-                       DelayedFrame{link.peer_index, offload, {bytes.begin(), bytes.end()}});
+                       DelayedFrame{link.peer_index,
+                                    offload,
+                                    {bytes.begin(), bytes.end()},
+                                    frame.is_flow() ? std::optional(delivery.lag_s) : std::nullopt});
       }
     }
   }
@@ -225,7 +216,10 @@ class Relay {
 
   void send_due_frames() {
     while (!queue_.empty() && queue_.begin()->first <= worker_.get_time()) {
-      send_frame(std::move(queue_.extract(queue_.begin()).mapped()));
+      const auto entry = queue_.extract(queue_.begin());
+      DelayedFrame& frame = entry.mapped();
+      if (frame.lag_s) write_lag_s(frame.bytes, *frame.lag_s + worker_.get_time() - entry.key());
+      send_frame(std::move(frame));
     }
   }
 
@@ -285,7 +279,7 @@ class Relay {
   std::map<int, int> heartbeat_ports_;
   TunnelMeter tunnels_;
   bool can_sleep_ = true;
-  std::chrono::duration<double> max_backlog_{};
+  double max_backlog_s_ = 0;
   /// By delivery time.
   std::multimap<double, DelayedFrame> queue_;
   std::array<std::uint8_t, 1 << 17> buffer_{};

@@ -15,14 +15,14 @@ TunnelHeader TunnelMeter::create_header(int link, double now_s) {
   return {.sequence_number = tunnels_[link].sent_count++, .send_time_us = std::llround(now_s * 1e6)};
 }
 
-void TunnelMeter::receive_header(int link, int sender_host, const TunnelHeader& header, double now_s) {
+double TunnelMeter::receive_header(int link, int sender_host, const TunnelHeader& header, double now_s) {
   const std::uint32_t number = header.sequence_number;
   auto& newest = tunnels_[link].newest_header;
   const std::uint32_t expected_number = newest ? newest->sequence_number + 1 : number;
   // A restarted shard has a lower number and a later time.
   if (!newest || number >= expected_number || header.send_time_us > newest->send_time_us) newest = header;
   // Before the start, the hosts are still setting up.
-  if (now_s < 0) return;
+  if (now_s < 0) return 0;
   missing_frames_.erase({link, number});
   const std::uint32_t gap_size = number - std::min(number, expected_number);
   if (gap_size > kReorderWindowSize) lost_counts_[sender_host] += gap_size - kReorderWindowSize;
@@ -32,6 +32,9 @@ void TunnelMeter::receive_header(int link, int sender_host, const TunnelHeader& 
   const double delay_s = static_cast<double>(std::llround(now_s * 1e6) - header.send_time_us) / 1e6;
   DelayRange& range = delays_.try_emplace(sender_host, DelayRange{delay_s, delay_s}).first->second;
   range = {std::min(range.min_s, delay_s), std::max(range.max_s, delay_s)};
+  const auto previous = previous_delays_.find(sender_host);
+  return delay_s -
+         std::min(range.min_s, previous == previous_delays_.end() ? delay_s : previous->second.min_s);
 }
 
 std::vector<Json> TunnelMeter::take_lines(double now_s) {
@@ -46,7 +49,8 @@ std::vector<Json> TunnelMeter::take_lines(double now_s) {
         {{"type", "counter"}, {"t", now_s}, {"name", "tunnel_drops"}, {"count", count}, {"sender", host}});
   }
   if (now_s < interval_end_s_) return lines;
-  for (const auto& [host, range] : std::exchange(delays_, {})) {
+  previous_delays_ = std::exchange(delays_, {});
+  for (const auto& [host, range] : previous_delays_) {
     if (interval_end_s_ == 0) break;
     lines.push_back({{"type", "tunnel"},
                      {"t", interval_end_s_ - kIntervalS / 2},

@@ -24,7 +24,9 @@ class TunnelMeter {
   static constexpr double kIntervalS = 5;
 
   TunnelHeader create_header(int link, double now_s);
-  void receive_header(int link, int sender_host, const TunnelHeader& header, double now_s);
+  /// Returns by how much the frame's delay exceeds the least one from `sender_host` in this interval and the
+  /// last.
+  double receive_header(int link, int sender_host, const TunnelHeader& header, double now_s);
   /// Returns the record lines for the losses so far and for the interval that has ended, if any.
   std::vector<Json> take_lines(double now_s);
 
@@ -51,6 +53,7 @@ class TunnelMeter {
   /// By sending host.
   std::map<int, std::uint64_t> lost_counts_;
   std::map<int, DelayRange> delays_;
+  std::map<int, DelayRange> previous_delays_;
   double interval_end_s_ = 0;
 };
 

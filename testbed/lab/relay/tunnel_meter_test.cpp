@@ -34,5 +34,13 @@ TEST(TunnelMeterTest, ReportsDelayRangeOncePerInterval) {
   EXPECT_TRUE(receiver.take_lines(10).empty());
 }
 
+TEST(TunnelMeterTest, LagIsTheDelayBeyondTheLeastRecentOne) {
+  TunnelMeter sender;
+  TunnelMeter receiver;
+  EXPECT_EQ(receiver.receive_header(kLink, kSenderHost, sender.create_header(kLink, 1.25), 1), 0);
+  receiver.take_lines(5);
+  EXPECT_EQ(receiver.receive_header(kLink, kSenderHost, sender.create_header(kLink, 5), 6), 1.25);
+}
+
 }  // namespace
 }  // namespace vento::lab

@@ -59,14 +59,15 @@ void FlowGenerator::send_due_packets(double now_s) {
   detect_stall(now_s);
   for (Flow& flow : flows_) {
     for (int count = 0; count < kMaxBurstSize && flow.next_send_s <= now_s; ++count) {
-      flow.next_send_s += flow.interval_s;
       const auto batch = static_cast<std::uint32_t>(now_s / kBatchDurationS);
       const Payload payload{.sequence_number = flow.sent_count++,
                             .target = flow.target,
                             .source = flow.source,
                             .flow = flow.index,
                             .batch = batch,
-                            .is_stable = flow.is_stable};
+                            .is_stable = flow.is_stable,
+                            .lag = create_lag_field(now_s - flow.next_send_s)};
+      flow.next_send_s += flow.interval_s;
       BatchCounts& counts = counts_[{flow.index, flow.is_stable, batch}];
       if (counts.sent_count++ == 0) counts.first_send_s = now_s;
       if (flow.is_internet) {

@@ -8,6 +8,7 @@
 #include <map>
 
 #include "address/ipv6.hpp"
+#include "support/lag.hpp"
 #include "support/worker.hpp"
 
 namespace vento::lab {
@@ -24,7 +25,8 @@ struct Payload {
   /// Where to answer a probe. All zero in an answer.
   Ipv6Address reply_address{};
   bool is_stable = false;
-  std::array<std::uint8_t, 51> padding{};
+  std::array<std::uint8_t, 47> padding{};
+  LagField lag{};
 };
 static_assert(sizeof(Payload) == 100);
 

@@ -13,15 +13,19 @@ UpstreamServer::UpstreamServer(Worker& worker) : socket_(worker.get_context()) {
   socket_.bind({asio::ip::make_address_v6(config.at("upstream_address").get<std::string>()), kUpstreamPort});
   socket_.non_blocking(true);
   set_receive_buffer_size(socket_.native_handle(), 1 << 24);
+  enable_arrival_timestamps(socket_.native_handle());
   echo_datagrams();
 }
 
 void UpstreamServer::echo_datagrams() {
   std::array<std::uint8_t, sizeof(Payload)> datagram{};
-  asio::ip::udp::endpoint client;
-  std::error_code error;
-  while (const std::size_t size = socket_.receive_from(asio::buffer(datagram), client, 0, error))
-    socket_.send_to(asio::buffer(datagram, size), client, 0, error);
+  while (true) {
+    const Reception request = receive_packet(socket_.native_handle(), datagram);
+    if (request.bytes.empty()) break;
+    write_lag_s(request.bytes, read_lag_s(request.bytes) + request.wait_s);
+    sendto(socket_.native_handle(), request.bytes.data(), request.bytes.size(), 0,
+           reinterpret_cast<const sockaddr*>(&request.source), request.source_size);
+  }
   socket_.async_wait(asio::socket_base::wait_read, [this](std::error_code) { echo_datagrams(); });
 }
 

@@ -47,11 +47,11 @@ class Observer:
         traffic_config["flow_counts"] = str(record.directory / FLOW_COUNTS_FILE)
         traffic_config["upstream_address"] = str(UPSTREAM_ADDRESS)
         traffic_config["upstream_namespace"] = network.upstream and network.upstream.path
-        self._traffic = Worker(sandbox, "traffic", common_config | traffic_config)
+        self.traffic = Worker(sandbox, "traffic", common_config | traffic_config)
         recorder_config = {
             "header": dict(header, type="run"),
             "segment_neighbors": network.list_segment_neighbors(),
-            "address_feed": self._traffic.input_path,
+            "address_feed": self.traffic.input_path,
             "address_space": str(daemon.address_space.network_address),
             "address_space_length": daemon.address_space.prefixlen,
         }
@@ -59,7 +59,7 @@ class Observer:
         with network.create_namespace({}).enter():
             self._recorder = Worker(sandbox, "recorder", common_config | recorder_config)
         # The traffic worker must get its origin before the recorder writes to it.
-        self._workers = [self._traffic, self._recorder, *network.relays]
+        self._workers = [self.traffic, self._recorder, *network.relays]
 
     def start_workers(self) -> None:
         for worker in self._workers:
@@ -70,21 +70,21 @@ class Observer:
             worker.check_health()
 
     def set_node_running(self, node: int, is_running: bool) -> None:
-        self._traffic.send_command({"type": "running", "node": node, "running": is_running})
+        self.traffic.send_command({"type": "running", "node": node, "running": is_running})
 
     def mark_time_zero(self) -> None:
         """Starts the flows and the mover probes."""
         self._record.write_line("time_zero")
-        self._traffic.send_command({"type": "time_zero"})
+        self.traffic.send_command({"type": "time_zero"})
 
     def end_run(self) -> None:
         self._record.write_line("end")
-        self._traffic.send_command({"type": "end"})
+        self.traffic.send_command({"type": "end"})
         transit_time_s = get_path_delay_bound(self._scenario) + get_queue_delay_bound(self._scenario)
         time.sleep(_FLUSH_DURATION_S + transit_time_s)
         self.check_health()
         self._recorder.wait_for_exit()
-        self._traffic.wait_for_exit()
+        self.traffic.wait_for_exit()
 
     def measure_idle_control(self, topology: Topology, duration_s: float) -> None:
         """Counts all bytes on the working links between running nodes. Call it after end_run."""
@@ -110,4 +110,4 @@ class Observer:
 
     def close(self) -> None:
         self._recorder.close()
-        self._traffic.close()
+        self.traffic.close()

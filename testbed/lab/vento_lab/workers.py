@@ -42,6 +42,9 @@ class Worker:
             self._input.write(json.dumps(command) + "\n")
             self._input.flush()
 
+    def send_signal(self, signal_number: int) -> None:
+        self._process.send_signal(signal_number)
+
     def check_health(self) -> None:
         if status := self._process.poll():
             raise LabError(f"{self._name} exited with status {status}: {self._output.read().strip()}")
