@@ -46,19 +46,20 @@ class MergeOrder : public testing::TestWithParam<std::uint64_t> {
   Ipv6Address old_locator{};
 };
 
-TEST_P(MergeOrder, APausedRouterOfTheDestinationDelaysOnlyTheDrain) {
+TEST_P(MergeOrder, APausedRouterOfTheDestinationDelaysTheSwitch) {
   start_merge(1);
   mesh->apply_operation({OperationKind::kPause, {kTailRouter}});
   for (Duration time = kMergeTime + 500ms; time < kMergeTime + 4s; time += 10ms) {
     mesh->run_until(time);
     ASSERT_EQ(get_locators(kVillageHub).size(), 2U);
-    ASSERT_EQ(get_locators(kVillageHub).back().address, old_locator);
-    for (NodeIndex source = 0; source < kNodeCount; ++source)
-      ASSERT_TRUE(can_reach(*mesh, source, get_locators(kVillageHub).front().address)) << "from " << source;
+    ASSERT_EQ(get_locators(kVillageHub).front().address, old_locator);
   }
   mesh->apply_operation({OperationKind::kResume, {kTailRouter}});
-  mesh->run_until(kMergeTime + 6s);
-  EXPECT_EQ(get_locators(kVillageHub).size(), 1U);
+  mesh->run_until(kMergeTime + 8s);
+  ASSERT_EQ(get_locators(kVillageHub).size(), 1U);
+  EXPECT_NE(get_locators(kVillageHub).front().address, old_locator);
+  for (NodeIndex source = 0; source < kNodeCount; ++source)
+    EXPECT_TRUE(can_reach(*mesh, source, get_locators(kVillageHub).front().address)) << "from " << source;
 }
 
 TEST_P(MergeOrder, TheAnnouncementPrecedesItsQuorumRoundAndSurvivesItsLoss) {

@@ -418,8 +418,6 @@ void GroupSet::originate_routes() {
       if (const Membership* root = find_new_root(*this, binding, group.level))
         origins.add_former_root(group, binding.network_id, *root);
     }
-    if (group.relayed_grant && !context_.has_reached(group.relayed_grant->binding.deadline))
-      origins.add_group_binding(group, group.relayed_grant->binding, has_moved);
     for (const Prefix& locator : inherited_locators_) {
       if (group.contains_locator(locator)) origins.add_inherited_locator(group, locator);
     }

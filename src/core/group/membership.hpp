@@ -67,14 +67,6 @@ class RecentLoss {
   Instant expiry_ = Instant::min();
 };
 
-/// The grant for a merge of a group, at the border node that relays it. See BorderWatch::observe_reply.
-struct RelayedGrant {
-  /// Its deadline ends the origination.
-  Binding binding;
-  /// No value until the wave to the destination's coordinator has ended.
-  std::optional<bool> has_reached_coordinator;
-};
-
 struct Membership {
   GroupId id = 0;
   int level = 0;
@@ -88,7 +80,6 @@ struct Membership {
   std::vector<GroupAddress> addresses;
   /// A root binding that left the view without a removal wave through this node. Its deadline is that time.
   std::optional<Binding> removed_root;
-  std::optional<RelayedGrant> relayed_grant;
   /// The routes and prefixes are known, so the node advertises and forwards in this group. Never reset.
   bool is_ready = false;
   bool is_founded_here = false;

@@ -89,8 +89,6 @@ bool Relay::handle_message(NeighborId neighbor, ByteSpan bytes) {
   // The message may have passed the summary that shows the sender's membership.
   if (envelope->options.attach_group != 0 && attachments_.size() < kMaxQueueLength)
     attachments_.try_emplace({envelope->options.attach_group, neighbor}, context_.now + 2 * kRequestTimeout);
-  if (envelope->options.attach_group != 0 && envelope->type == MessageType::kSlotReply && grant_observer_)
-    grant_observer_(envelope->payload);
   forward_envelope(std::move(*envelope));
   return true;
 }

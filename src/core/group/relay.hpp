@@ -152,9 +152,6 @@ class Relay {
   /// Returns false if `bytes` is malformed.
   bool handle_message(NeighborId neighbor, ByteSpan bytes);
   void poll();
-  /// `observer` gets the payload of each received message that attaches this node to a group, also in
-  /// transit.
-  void set_grant_observer(std::function<void(ByteSpan)> observer) { grant_observer_ = std::move(observer); }
 
  private:
   /// Drops `envelope` if the inbox is full.
@@ -169,7 +166,6 @@ class Relay {
   Context& context_;
   LinkLayer& links_;
   GroupSet& groups_;
-  std::function<void(ByteSpan)> grant_observer_;
   std::multimap<Incarnation, NeighborId> neighbors_;
   std::map<NeighborId, Instant> deferral_ends_;
   std::map<MessageType, std::function<void(const Envelope&)>> handlers_;

@@ -58,16 +58,6 @@ std::optional<ConfirmedRoutes> find_confirmed_routes(const GroupSet& groups, con
   return std::nullopt;
 }
 
-/// Returns the grant that `request` confirms, if this node has relayed it and still originates its route.
-const RelayedGrant* find_relayed_grant(const Context& context, const GroupSet& groups,
-                                       const WaveRequest& request) {
-  const Membership* holder = request.ends_at_coordinator ? groups.find_group(request.holder) : nullptr;
-  if (holder == nullptr || !holder->relayed_grant) return nullptr;
-  const Binding& binding = holder->relayed_grant->binding;
-  const bool is_match = binding.parent == request.group && binding.position == request.position;
-  return is_match && context.now < binding.deadline ? &*holder->relayed_grant : nullptr;
-}
-
 bool has_all_views(const GroupSet& groups, const Membership& group) {
   return std::ranges::all_of(groups.list_ancestors(group), &Membership::has_view);
 }
@@ -140,7 +130,6 @@ void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
     WaveResult& total = found->second.result;
     total.has_failed |= result.has_failed;
     total.has_established_member |= result.has_established_member;
-    total.has_reached_coordinator |= result.has_reached_coordinator;
     total.holder_count += result.holder_count;
     total.former_holder_count += result.former_holder_count;
     total.joiner_count += result.joiner_count;
@@ -261,8 +250,7 @@ void Waves::poll(Instant switch_hold_end) {
     Wave& wave = entry->second;
     if (!wave.is_forwarded && wave.request.change.old_network != 0) {
       poll_network_wave(wave);
-    } else if (!wave.is_forwarded && (is_announcement(wave.request) || is_ready(wave.request)) &&
-               !awaits_early_confirmation(wave)) {
+    } else if (!wave.is_forwarded && (is_announcement(wave.request) || is_ready(wave.request))) {
       forward_wave(wave);
       // The answer waits for the updates of the correspondents, which begin in the next pass.
       if (wave.request.kind == WaveKind::kSwitch && groups_.end_switch_delay()) break;
@@ -284,11 +272,6 @@ void Waves::poll(Instant switch_hold_end) {
     }
   }
   resume_stubs();
-}
-
-bool Waves::awaits_early_confirmation(const Wave& wave) const {
-  const RelayedGrant* grant = find_relayed_grant(context_, groups_, wave.request);
-  return wave.parent != 0 && grant != nullptr && !grant->has_reached_coordinator;
 }
 
 void Waves::skip_silent_neighbors(Wave& wave) {
@@ -321,9 +304,8 @@ bool Waves::can_answer_announcement(const Wave& wave) const {
 }
 
 bool Waves::is_ready(const WaveRequest& request) const {
+  if (is_inside_merge(groups_, request)) return true;
   const Membership* required = groups_.find_group(request.required_group);
-  if (is_inside_merge(groups_, request))
-    return !request.ends_at_coordinator || required == nullptr || required->is_ready;
   // A route to the previous holder of the position may still be preferred to the new one.
   if (required != nullptr && request.holder != 0) {
     const Route* route = required->routes.find_route({DestinationKind::kChild, request.position});
@@ -342,10 +324,6 @@ void Waves::forward_wave(Wave& wave) {
   const NeighborSet senders = std::exchange(wave.neighbors, {});
   wave.is_forwarded = true;
   const Membership* group = groups_.find_group(wave.request.group);
-  if (group != nullptr && wave.request.ends_at_coordinator) {
-    forward_to_coordinator(wave, group->routes, senders);
-    return;
-  }
   if (group != nullptr && wave.request.kind == WaveKind::kCount) {
     if (group->is_detour) return;
     const bool is_counted = group->is_holder() && !is_leaving_group(groups_, *group);
@@ -362,23 +340,6 @@ void Waves::forward_wave(Wave& wave) {
   // So do those of the holder. Without them, the wave would take long paths around the members that are late.
   if (const Membership* holder = groups_.find_group(wave.request.holder))
     forward_to_peers(wave, holder->routes, senders, true);
-}
-
-void Waves::forward_to_coordinator(Wave& wave, const RouteScope& scope, const NeighborSet& senders) {
-  // The border node has started the same wave earlier.
-  if (const RelayedGrant* grant = find_relayed_grant(context_, groups_, wave.request);
-      grant != nullptr && wave.parent != 0 && grant->has_reached_coordinator.value_or(false)) {
-    wave.result.has_reached_coordinator = true;
-    return;
-  }
-  const Route* coordinator = scope.find_coordinator();
-  if (coordinator == nullptr) return;
-  const NeighborId next_hop = coordinator->next_hop;
-  wave.result.has_reached_coordinator = next_hop == 0;
-  // Version 0.3.0 would flood the wave, and drop that flag.
-  if (next_hop != 0 && !senders.contains(next_hop) && !groups_.get_permits().is_legacy(next_hop) &&
-      enqueue_request(next_hop, wave.request))
-    wave.neighbors.insert(next_hop);
 }
 
 void Waves::poll_network_wave(Wave& wave) {

@@ -79,12 +79,9 @@ struct WaveRequest {
   /// In a merge. The mover's members reach the destination by the route to its network, so they answer
   /// without the routes of `required_group`.
   bool is_merge = false;
-  /// The wave follows only the route to the coordinator of `group`, where the default hops of the other
-  /// members end.
-  bool ends_at_coordinator = false;
 
   VENTO_FIELDS(id, group, kind, required_group, holder, position, change.old_network, change.new_network, age,
-               kReservedField, kReservedField, skips_stubs, is_merge, ends_at_coordinator)
+               kReservedField, kReservedField, skips_stubs, is_merge)
 };
 
 struct WaveResult {
@@ -101,13 +98,11 @@ struct WaveResult {
   std::uint32_t joiner_count = 0;
   /// Some node has not applied the wave yet, and a second result follows.
   bool is_provisional = false;
-  /// For WaveRequest::ends_at_coordinator.
-  bool has_reached_coordinator = false;
   /// Not on the wire. The result is sent only once these routes are installed.
   std::optional<ConfirmedRoutes> routes;
 
   VENTO_FIELDS(id, has_failed, contacts, has_established_member, kReservedField, holder_count,
-               former_holder_count, joiner_count, is_provisional, has_reached_coordinator)
+               former_holder_count, joiner_count, is_provisional)
 };
 
 struct WaveBatch {
@@ -190,14 +185,12 @@ class Waves {
   /// Returns whether this node has the groups and the route that `request` requires.
   [[nodiscard]] bool is_ready(const WaveRequest& request) const;
   [[nodiscard]] bool can_answer_announcement(const Wave& wave) const;
-  [[nodiscard]] bool awaits_early_confirmation(const Wave& wave) const;
   /// Applies a wave that has no group, and forwards it once this node has the route.
   void poll_network_wave(Wave& wave);
   /// Returns whether `neighbor` was in the large new network before it got its only route to the old one from
   /// this member of that.
   [[nodiscard]] bool ends_network_change(NeighborId neighbor, NetworkChange change) const;
   void forward_to_peers(Wave& wave, const RouteScope& scope, const NeighborSet& senders, bool skips_stubs);
-  void forward_to_coordinator(Wave& wave, const RouteScope& scope, const NeighborSet& senders);
   void resume_stubs();
   void forward_wave(Wave& wave);
   void skip_silent_neighbors(Wave& wave);

@@ -314,51 +314,6 @@ TEST_F(WavesTest, ARemovalIsProvisionalWhileASilentNeighborIsTheOnlyNextHopToACh
   EXPECT_FALSE(waves.take_result(wave).value().is_provisional);
 }
 
-TEST_F(WavesTest, AWaveToTheCoordinatorReportsOnlyAnArrivalThere) {
-  RouteScope& routes = groups.find_group(7)->routes;
-  const auto start_wave = [&] {
-    wave = waves.start_wave({.group = 7, .ends_at_coordinator = true});
-    waves.poll();
-  };
-  start_wave();
-  EXPECT_FALSE(waves.take_result(wave).value().has_reached_coordinator) << "the group has none";
-
-  const Destination remote_voter{DestinationKind::kVoter, 41};
-  routes.apply_update(neighbor, {.routes = {{remote_voter, 0, VoterState{1}.to_value()}}});
-  start_wave();
-  EXPECT_FALSE(waves.take_result(wave));
-  acknowledge_wave();
-  EXPECT_FALSE(waves.take_result(wave).value().has_reached_coordinator)
-      << "the next hop had the wave already";
-
-  routes.set_origin({{DestinationKind::kVoter, context.self}, 0, VoterState{2}.to_value()}, true);
-  start_wave();
-  EXPECT_TRUE(waves.take_result(wave).value().has_reached_coordinator);
-}
-
-TEST_F(WavesTest, ABorderNodeAnswersConfirmWithTheResultOfItsOwnWave) {
-  take_queued_results();
-  groups.found_group(8, 2);
-  std::optional<RelayedGrant>& grant = groups.find_group(7)->relayed_grant;
-  grant = {{.parent = 8, .position = 3, .deadline = context.now + 1s}};
-  const auto receive_confirm = [&](WaveId id, Position position) {
-    waves.handle_batch(neighbor, {.requests = {{.id = id,
-                                                .group = 8,
-                                                .required_group = 8,
-                                                .holder = 7,
-                                                .position = position,
-                                                .is_merge = true,
-                                                .ends_at_coordinator = true}}});
-    waves.poll();
-    return take_queued_results();
-  };
-  EXPECT_TRUE(receive_confirm(1, 3).empty());
-  grant->has_reached_coordinator = true;
-  waves.poll();
-  EXPECT_TRUE(take_queued_results().at(0).has_reached_coordinator);
-  EXPECT_FALSE(receive_confirm(2, 4).at(0).has_reached_coordinator);
-}
-
 TEST_F(WavesTest, ACountIncludesThisHolderAndEndsAtADetour) {
   Membership& group = *groups.find_group(7);
   group.holder_time = context.now - 1s;

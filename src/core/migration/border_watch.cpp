@@ -31,35 +31,7 @@ NetworkRank get_known_rank(const Ancestry& ancestry) {
 
 }  // namespace
 
-void BorderWatch::observe_reply(const SlotReply& reply) {
-  Membership* block = groups_.find_group(reply.holder);
-  if (block == nullptr || reply.holder != std::get<0>(last_order_) || !reply.is_position_unrouted ||
-      confirmed_block_ != 0 || !groups_.get_ancestry(reply.holder).is_complete())
-    return;
-  block->relayed_grant = {{.parent = reply.group,
-                           .position = reply.position,
-                           .grant = reply.grant,
-                           .deadline = context_.now + kRequestTimeout}};
-  confirmed_block_ = block->id;
-  confirm_wave_ = waves_.start_wave({.group = reply.group,
-                                     .required_group = reply.group,
-                                     .holder = block->id,
-                                     .position = reply.position,
-                                     .is_merge = true,
-                                     .ends_at_coordinator = true});
-}
-
-void BorderWatch::poll_confirmation() {
-  const auto result = confirmed_block_ != 0 ? waves_.take_result(confirm_wave_) : std::nullopt;
-  if (!result) return;
-  Membership* block = groups_.find_group(std::exchange(confirmed_block_, 0));
-  if (block != nullptr && block->relayed_grant)
-    block->relayed_grant->has_reached_coordinator = result->has_reached_coordinator;
-  context_.request_pass();
-}
-
 void BorderWatch::poll() {
-  poll_confirmation();
   announce_missed_move();
   const Ancestry ancestry = groups_.get_ancestry(context_.self);
   const bool has_binding = groups_.get_own_state().find_binding(BindingState::kActive) != nullptr;

@@ -19,23 +19,14 @@ class BorderWatch {
         daemon_(services.daemon),
         groups_(services.groups),
         relay_(services.relay),
-        waves_(services.waves),
         links_(links),
-        mover_(mover) {
-    relay_.set_grant_observer([this](ByteSpan payload) {
-      if (const auto reply = decode_message<SlotReply>(payload)) observe_reply(*reply);
-    });
-  }
+        mover_(mover) {}
 
   void poll();
   /// Returns whether the node has to found a network, in which a cut-off part then crosses a slow link.
   bool take_founding_request() { return std::exchange(needs_network_, false); }
 
  private:
-  /// If `reply` grants the slot of the last order, originates and confirms the route to it at once. The view
-  /// with the new binding takes about as long to return from the block's coordinator as Confirm does.
-  void observe_reply(const SlotReply& reply);
-  void poll_confirmation();
   /// Returns whether every group above the working ones has failed, and their routes lead to few nodes.
   [[nodiscard]] bool is_in_small_part(const Ancestry& ancestry) const;
   void unite_part(const Ancestry& ancestry, const JoinTarget& target);
@@ -50,7 +41,6 @@ class BorderWatch {
   const DaemonState& daemon_;
   GroupSet& groups_;
   Relay& relay_;
-  Waves& waves_;
   const LinkLayer& links_;
   const Mover& mover_;
   ConditionTimer failure_timer_;
@@ -66,9 +56,6 @@ class BorderWatch {
   /// The holder and the network of the last order, and its path to the holder's coordinator.
   std::tuple<HolderId, NetworkId, Path> last_order_;
   RetryTimer retry_timer_;
-  /// The block with a Membership::relayed_grant whose wave has no result yet, or 0.
-  GroupId confirmed_block_ = 0;
-  WaveId confirm_wave_ = 0;
   /// Until this time, a new network is that of unite_part.
   Instant uniting_end_{};
   bool needs_network_ = false;

@@ -48,11 +48,10 @@ class DrainGuard {
   [[nodiscard]] bool has_established_member() const { return has_established_member_; }
   /// See GroupView::is_switching.
   [[nodiscard]] bool is_switching() const { return is_switching_; }
-  [[nodiscard]] Instant get_switch_time() const { return switch_time_; }
-  /// Returns whether the holder has an old prefix, and may keep it for further answers.
-  [[nodiscard]] bool can_wait() const;
 
  private:
+  /// Returns whether the holder has an old prefix, and may keep it for further answers.
+  [[nodiscard]] bool can_wait() const;
   [[nodiscard]] bool is_published_as_switching() const;
 
   Context& context_;

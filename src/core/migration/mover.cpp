@@ -46,7 +46,6 @@ void Mover::poll(NodeCounts counts) {
   } else if (state_ == State::kIdle && drain_state_ == DrainState::kNone &&
              holder_.state.find_binding(BindingState::kDraining) != nullptr) {
     drain_guard_.repeat_notification();
-    confirms_coordinator_ = holder_.state.bindings.front().reason == MoveReason::kMerge;
     enter_state(State::kSwitch);
   }
   if (pending_order_) {
@@ -195,8 +194,6 @@ void Mover::accept_grant(const SlotReply& reply, bool had_refusal) {
   unrouted_grant_ = reply.is_position_unrouted ? reply.grant : 0;
   // The holder of a split repair has no network.
   is_merge_ = order_.reason == MoveReason::kMerge && request.network.id != 0;
-  confirms_coordinator_ =
-      is_merge_ && reply.is_position_unrouted && !skips_confirmation_ && holder_.level > 0;
   const bool is_split_repair =
       order_.reason == MoveReason::kSplit || (order_.reason == MoveReason::kMerge && !is_merge_);
   holder_.state.add_binding({.parent = request.group,
@@ -265,7 +262,7 @@ void Mover::poll_announcement() {
   // In a merge, the round trip over the new link overlaps the members' kernel updates.
   const bool confirms_early = state_ == State::kAnnounce && is_merge_;
   if (confirms_early && !skips_confirmation_ && early_confirm_wave_ == 0)
-    early_confirm_wave_ = start_confirm_wave(BindingState::kAnnounced);
+    early_confirm_wave_ = start_confirm_wave();
   const bool is_notified =
       (confirms_early || state_ >= State::kConfirm) && notifier_.poll(holder_.state, holder_.level);
   const bool skips_confirmation =
@@ -386,7 +383,6 @@ bool Mover::is_block_move() const {
 }
 
 void Mover::poll_drain(std::uint32_t lost_count) {
-  const bool is_confirmed = poll_full_confirmation();
   if (drain_state_ == DrainState::kNone) return;
   if (!drain_guard_.poll(lost_count)) {
     drain_state_ = DrainState::kWaiting;
@@ -398,7 +394,7 @@ void Mover::poll_drain(std::uint32_t lost_count) {
     drain_state_ = DrainState::kDraining;
     drain_start_ = context_.now - kKernelUpdateTime;
   }
-  if (!context_.has_reached(drain_start_ + drain_time_) || !is_confirmed) return;
+  if (!context_.has_reached(drain_start_ + drain_time_)) return;
   // Exports keep a locator in a failed group reachable. Otherwise an old one may be the only one that works.
   const Ancestry ancestry = groups_.get_ancestry(holder_.id);
   const bool is_routed =
@@ -409,23 +405,6 @@ void Mover::poll_drain(std::uint32_t lost_count) {
   if (!is_routed && !needs_capacity) return;
   drain_state_ = DrainState::kNone;
   drop_bindings(BindingState::kDraining);
-}
-
-// A member in front of a saturated link has no default hop.
-bool Mover::poll_full_confirmation() {
-  if (!needs_full_confirmation_) return true;
-  if (!drain_guard_.can_wait()) {
-    needs_full_confirmation_ = false;
-  } else if (full_confirm_wave_ == 0) {
-    // The members first spend their time on the switch.
-    if (context_.has_reached(drain_guard_.get_switch_time() + kDrainTime))
-      full_confirm_wave_ = start_confirm_wave(BindingState::kActive);
-  } else if (const auto result = waves_.take_result(full_confirm_wave_)) {
-    needs_full_confirmation_ = result->has_failed;
-    full_confirm_wave_ = 0;
-    context_.request_pass();
-  }
-  return !needs_full_confirmation_;
 }
 
 void Mover::drop_bindings(BindingState state) {
@@ -452,30 +431,23 @@ bool Mover::run_wave(GroupId group, GroupId required_group) {
   if (wave_ != 0) {
     const auto result = waves_.take_result(wave_);
     if (!result) return false;
-    if (state_ == State::kConfirm && confirms_coordinator_) {
-      if (result->has_reached_coordinator) return true;
-      confirms_coordinator_ = false;
-    } else if (!result->has_failed) {
-      return true;
-    }
+    if (!result->has_failed) return true;
   }
   wave_ = state_ == State::kConfirm
-              ? start_confirm_wave(BindingState::kAnnounced)
+              ? start_confirm_wave()
               : waves_.start_wave({.group = group, .required_group = required_group, .is_merge = is_merge_});
   return false;
 }
 
-WaveId Mover::start_confirm_wave(BindingState state) {
-  const Binding& binding = *holder_.state.find_binding(state);
+WaveId Mover::start_confirm_wave() {
+  const Binding& binding = *holder_.state.find_binding(BindingState::kAnnounced);
   // A stub may still have an `unreachable` route for a previous holder of the position.
-  return waves_.start_wave(
-      {.group = binding.parent,
-       .required_group = binding.parent,
-       .holder = holder_.id,
-       .position = binding.position,
-       .skips_stubs = binding.grant == unrouted_grant_,
-       .is_merge = binding.reason == MoveReason::kMerge,
-       .ends_at_coordinator = state == BindingState::kAnnounced && confirms_coordinator_});
+  return waves_.start_wave({.group = binding.parent,
+                            .required_group = binding.parent,
+                            .holder = holder_.id,
+                            .position = binding.position,
+                            .skips_stubs = binding.grant == unrouted_grant_,
+                            .is_merge = binding.reason == MoveReason::kMerge});
 }
 
 void Mover::enter_state(State state) {
@@ -492,10 +464,8 @@ void Mover::enter_state(State state) {
   if (state == State::kSwitch) {
     drain_state_ = DrainState::kNone;
     drain_guard_.begin_switch(is_block_move());
-    needs_full_confirmation_ = confirms_coordinator_;
-    full_confirm_wave_ = 0;
   }
-  if (state == State::kIdle) is_merge_ = confirms_coordinator_ = false;
+  if (state == State::kIdle) is_merge_ = false;
   context_.request_pass();
   if (state == State::kIdle || state == State::kNotify) return;
   context_.log_event(

@@ -5,8 +5,7 @@
 //   kAttach    Publish the binding. The members join the destination's scope and learn its routes.
 //   kAnnounce  A wave through the mover: every member has the new locator and routes the new prefix. A hub
 //              answers for its stubs, and passes the switch to each only after that stub's own answer.
-//   kConfirm   A wave through the destination: every member routes the new prefix. In a merge it goes only to
-//              the coordinator, where all default hops end, and the drain waits for the other members.
+//   kConfirm   A wave through the destination: every member routes the new prefix.
 //   kNotify    Waves that start with kConfirm: every node that routes the old network routes the new one.
 //   kSwitch    Prefer the new binding. A wave through the mover: every member prefers it.
 //   kIdle      Once DrainGuard allows it, older bindings drain, lose their locators, then their routes.
@@ -107,9 +106,7 @@ class Mover {
   void poll_removal();
   /// Returns whether the wave of the current state has completed. Starts or repeats it as needed.
   bool run_wave(GroupId group, GroupId required_group);
-  WaveId start_confirm_wave(BindingState state);
-  /// Returns whether every member of the destination routes the active binding.
-  bool poll_full_confirmation();
+  WaveId start_confirm_wave();
   void drop_bindings(BindingState state);
   [[nodiscard]] Duration get_drain_time() const;
   [[nodiscard]] LinkName get_split_link() const {
@@ -135,14 +132,9 @@ class Mover {
   WaveId wave_ = 0;
   /// The wave of kConfirm, if it started during kAnnounce.
   WaveId early_confirm_wave_ = 0;
-  WaveId full_confirm_wave_ = 0;
   WaveId removal_wave_ = 0;
   /// The move is a merge, and no repair that enters another network.
   bool is_merge_ = false;
-  /// kConfirm of the announced binding ends at the destination's coordinator.
-  bool confirms_coordinator_ = false;
-  /// That of the active binding did, so the drain needs a wave through the whole destination.
-  bool needs_full_confirmation_ = false;
   /// The latest grant, if its reply had SlotReply::is_position_unrouted.
   GrantId unrouted_grant_ = 0;
   Instant grant_time_{};

@@ -168,10 +168,7 @@ void PermitTable::copy_permits(const Prefix& active, const Prefix& announced) {
   for (auto item = entries_.lower_bound(root);
        item != entries_.end() && (is_new ? root.contains(item->first) : item->first == root); ++item) {
     auto& [prefix, entry] = *item;
-    // The border node of a merge has originated the prefix since the grant.
-    const bool is_early = is_new && prefix == root && entry.installed.action == Action::kDrop;
-    if (!entry.is_selected() || (entry.installed.action != Action::kNone && !is_early) || entry.is_pending())
-      continue;
+    if (!entry.is_selected() || entry.installed.action != Action::kNone || entry.is_pending()) continue;
     Ipv6Prefix original_prefix = prefix;
     std::copy_n(active.to_ipv6().address.begin(), root.length / 8, original_prefix.address.begin());
     auto original = entries_.find(original_prefix);
