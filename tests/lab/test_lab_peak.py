@@ -155,13 +155,27 @@ def create_merge_record():
     ]
 
 
-def run_time_table(directory, record_lines):
+def run_time_table(directory, record_lines, *options):
     document = create_chain(4)
     for link, delay_ms in zip(document["links"], (10, 25, 5)):
         link.update(delay_ms=delay_ms, up=delay_ms != 25)
     record_path = directory / "record.jsonl"
     record_path.write_text("".join(json.dumps(line) + "\n" for line in record_lines))
-    return run_lab("time-table", record_path, "--scenario", write_scenario(directory, document))
+    return run_lab("time-table", record_path, "--scenario", write_scenario(directory, document), *options)
+
+
+def test_time_table_selects_an_earlier_event(tmp_path):
+    later_lines = [
+        {"type": "time_zero", "t": 4},
+        {"type": "operation", "t": 17, "op": "link_up", "links": [[0, 1]]},
+        {"type": "address", "t": 18, "node": 3, "address": "fd76:3::1", "present": True, "preferred": True},
+    ]
+    lines = [*create_merge_record(), *later_lines]
+    row = "| New locator preferred | 2 | 2.000 | 2.010 | 2.010 |"
+    assert row not in run_time_table(tmp_path, lines).stdout
+    assert row in run_time_table(tmp_path, lines, "--between", "5", "12").stdout
+    result = run_time_table(tmp_path, lines, "--between", "7", "12")
+    assert result.stderr == "vento-lab: --between: no event from 7 to 12 s after time 0\n"
 
 
 def test_time_table_shows_a_mover_that_did_not_finish(tmp_path):

@@ -69,6 +69,32 @@ def test_an_oversized_sector_takes_the_first_host_and_leaves_none_empty():
     assert max(node_counts.values()) <= 3
 
 
+def test_plan_shows_what_each_host_carries(tmp_path):
+    document = create_chain(6, events=[{"at_s": 1, "op": "link_cut", "links": [[2, 3]]}])
+    result = run_lab("plan-hosts", write_scenario(tmp_path, document), "--host-count=3")
+    assert result.stdout.splitlines()[2:] == [
+        "| 0 | 2 | 2 | 1 | 0 | 0 |",
+        "| 1 | 2 | 3 | 2 | 0 | 1 |",
+        "| 2 | 2 | 2 | 1 | 0 | 0 |",
+    ]
+
+
+def test_host_table_names_the_slowest_host(tmp_path):
+    for name, stolen_percent in (("a", 2), ("b", 60), ("c", 4)):
+        lines = [
+            {"type": "resources", "t": 1, "host_cpu_percent": 100, "host_stolen_percent": 100},
+            {"type": "time_zero", "t": 2},
+            {"type": "resources", "t": 3, "host_cpu_percent": 10, "host_stolen_percent": 0},
+            {"type": "resources", "t": 4, "host_cpu_percent": 10, "host_stolen_percent": stolen_percent},
+            {"type": "tunnel", "t": 7.5, "min_delay_s": -1, "max_delay_s": stolen_percent / 100 - 1},
+        ]
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "record.jsonl").write_text("".join(json.dumps(line) + "\n" for line in lines))
+    table = run_lab("host-table", "a", "b", "c", cwd=tmp_path).stdout
+    assert "| Stolen time, mean, % | 2 | 30 | 30 | b |" in table
+    assert "| Spread of a tunnel's delay in 5 s, worst, ms | 40 | 600 | 600 | b |" in table
+
+
 def start_merge(hosts, directory, *options):
     """The start times differ, as they do between hosts whose clocks differ."""
     flows = [{"source": 3, "target": 8, "rate_pps": 100}, {"source": 8, "target": 0, "rate_pps": 20}]

@@ -16,6 +16,7 @@ from .daemons import Babeld, Bird, Daemon, Ventod, Yggdrasil
 from .demo import DEMO_GROUP_SIZES, run_demo
 from .display import print_message
 from .errors import LabError
+from .host_tables import format_host_plan, format_host_table
 from .nodes import DAEMON_NICE_INCREMENT
 from .record import RECORD_FILE, SCENARIO_FILE
 from .runner import RunOptions, run_scenario
@@ -214,6 +215,9 @@ def _create_parser() -> argparse.ArgumentParser:
         "directories", type=Path, nargs="+", metavar="DIR", help="a --record-dir of the run"
     )
     _add_report_options(check_parser)
+    check_parser.add_argument(
+        "--all-violations", action="store_true", help="print every violation before the summary"
+    )
 
     table_parser = commands.add_parser("time-table", help="print where the time of a merge or a start went")
     table_parser.add_argument(
@@ -221,6 +225,28 @@ def _create_parser() -> argparse.ArgumentParser:
     )
     table_parser.add_argument(
         "--scenario", type=Path, metavar="FILE", help="the scenario of a record file, such as the simulator's"
+    )
+    table_parser.add_argument(
+        "--between",
+        type=_parse_seconds,
+        nargs=2,
+        metavar=("START", "END"),
+        help="describe the first event from START on, until END; both are seconds since time 0",
+    )
+
+    plan_parser = commands.add_parser("plan-hosts", help="print what each host of a run would carry")
+    plan_parser.add_argument("scenario", type=Path, metavar="SCENARIO", help="a scenario or topology as JSON")
+    plan_parser.add_argument(
+        "--host-count",
+        type=_create_range_parser(int, 1, 100000),
+        required=True,
+        metavar="N",
+        help="the number of names in --hosts",
+    )
+
+    host_parser = commands.add_parser("host-table", help="print the hosts' load, stolen time and delays")
+    host_parser.add_argument(
+        "directories", type=Path, nargs="+", metavar="DIR", help="a --record-dir of the run"
     )
     return parser
 
@@ -307,7 +333,9 @@ def _print_time_table(arguments: argparse.Namespace) -> None:
     if not arguments.records[0].is_dir():
         _require_options(arguments, "--scenario")
     record_paths = [path / RECORD_FILE if path.is_dir() else path for path in arguments.records]
-    timeline = Timeline(arguments.scenario or arguments.records[0] / SCENARIO_FILE, record_paths)
+    timeline = Timeline(
+        arguments.scenario or arguments.records[0] / SCENARIO_FILE, record_paths, arguments.between
+    )
     print(format_time_table(timeline), end="")
 
 
@@ -315,9 +343,20 @@ def _run_command(arguments: argparse.Namespace) -> int:
     if arguments.command == "time-table":
         _print_time_table(arguments)
         return 0
+    if arguments.command == "plan-hosts":
+        print(format_host_plan(load_scenario(arguments.scenario), arguments.host_count), end="")
+        return 0
+    if arguments.command == "host-table":
+        print(format_host_table(arguments.directories), end="")
+        return 0
     if arguments.command == "check":
         _require_options(arguments, "--report")
-        return check_records(arguments.directories, arguments.report, arguments.html)
+        return check_records(
+            arguments.directories,
+            arguments.report,
+            arguments.html,
+            prints_all_violations=arguments.all_violations,
+        )
     options = RunOptions(
         report_path=arguments.report,
         html_path=arguments.html,

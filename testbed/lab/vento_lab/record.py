@@ -1,8 +1,11 @@
 """The files of a run, and the lab's own lines in its record. See docs/record-format.md."""
 
 import json
+import re
 import time
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 from .errors import LabError
 from .scenario import Scenario
@@ -16,6 +19,18 @@ LOG_FILE = "daemons.log"
 
 def get_boottime() -> float:
     return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+def read_complete_lines(path: Path) -> Iterator[str]:
+    """Skips blank lines, and a last line that a dying host left incomplete."""
+    with path.open(encoding="utf-8-sig") as file:
+        yield from (line for line in file if line.endswith("\n") and line.strip())
+
+
+def read_typed_lines(path: Path, *line_types: str) -> Iterator[Any]:
+    """Parses only the lines of `line_types`."""
+    pattern = re.compile('"type": *"(?:' + "|".join(line_types) + ')"')
+    return map(json.loads, filter(pattern.search, read_complete_lines(path)))
 
 
 class Record:

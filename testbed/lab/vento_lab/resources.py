@@ -32,7 +32,7 @@ class ResourceMonitor:
         self._record = record
         self._get_process_ids = get_process_ids
         self._cpu_ticks = _read_cpu_ticks()
-        self._cpu_percent = 0.0
+        self._cpu_percent = self._stolen_percent = 0.0
         # Of the time in which the hypervisor ran other guests, since start_cpu_measurement.
         self._max_stolen_percent = 0.0
         self._sample_count = 0
@@ -57,7 +57,8 @@ class ResourceMonitor:
         ticks = _read_cpu_ticks()
         busy_ticks, stolen_ticks, total_ticks = (new - old for new, old in zip(ticks, self._cpu_ticks))
         self._cpu_percent = 100 * busy_ticks / max(1, total_ticks)
-        self._max_stolen_percent = max(self._max_stolen_percent, 100 * stolen_ticks / max(1, total_ticks))
+        self._stolen_percent = 100 * stolen_ticks / max(1, total_ticks)
+        self._max_stolen_percent = max(self._max_stolen_percent, self._stolen_percent)
         self._cpu_ticks = ticks
         self._sample_count += 1
         if self._sample_count % _LOAD_SAMPLES_PER_MEMORY_SAMPLE == 0:
@@ -102,5 +103,8 @@ class ResourceMonitor:
     def _write_sample(self) -> None:
         rss_max_kib = max(self._peak_rss_kib.values(), default=0)
         self._record.write_line(
-            "resources", rss_max_kib=rss_max_kib, host_cpu_percent=round(self._cpu_percent, 1)
+            "resources",
+            rss_max_kib=rss_max_kib,
+            host_cpu_percent=round(self._cpu_percent, 1),
+            host_stolen_percent=round(self._stolen_percent, 1),
         )

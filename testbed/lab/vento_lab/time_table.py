@@ -3,11 +3,12 @@
 import math
 import statistics
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import pairwise
 
 from .scenario import Link
+from .tables import format_table, get_percentile
 from .time_limit import compute_merge_limit, get_hop_time
 from .timeline import INSTALLED_PHASE, LOAD_FIELDS, PREFERRED_PHASE, ROUTE_PHASE, Timeline
 
@@ -41,25 +42,6 @@ class _Hop:
     @property
     def excess_s(self) -> float:
         return self.end_s - self.start_s - self.least_duration_s
-
-
-def _get_percentile(values: Iterable[float], percent: float) -> float:
-    ordered = sorted(values)
-    return ordered[max(0, math.ceil(len(ordered) * percent / 100) - 1)]
-
-
-def _format_cell(value: object) -> str:
-    """A float is a time in seconds."""
-    if not isinstance(value, float):
-        return str(value)
-    return "never" if math.isinf(value) else f"{value:.3f}"
-
-
-def _format_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> str:
-    """Returns no text for a table without rows."""
-    lines = [list(map(_format_cell, row)) for row in rows]
-    table = [header, ["---"] * len(header), *lines] if lines else []
-    return "".join(f"| {' | '.join(cells)} |\n" for cells in table)
 
 
 def _format_percent(share: float) -> str:
@@ -121,14 +103,14 @@ def _format_limits(timeline: Timeline) -> str:
         )
         if (times_s := timeline.phases[phase])
     )
-    return _format_table(("Last node", "Time, s", "Limit, s", "Counted as"), rows)
+    return format_table(("Last node", "Time, s", "Limit, s", "Counted as"), rows)
 
 
 def _list_phase_rows(timeline: Timeline) -> Iterator[Sequence[object]]:
     for phase, times_s in timeline.phases.items():
         if not times_s:
             continue
-        percentiles_s = [_get_percentile(times_s.values(), percent) for percent in (50, 90, 100)]
+        percentiles_s = [get_percentile(times_s.values(), percent) for percent in (50, 90, 100)]
         tail = [node for node, time_s in times_s.items() if time_s >= percentiles_s[1]]
         causes = Counter(_find_cause(timeline, times_s, node) for node in tail)
         description = "; ".join(f"{count}: {cause}" for cause, count in causes.most_common(3))
@@ -138,9 +120,9 @@ def _list_phase_rows(timeline: Timeline) -> Iterator[Sequence[object]]:
 def _format_first_contacts(timeline: Timeline) -> str:
     times_s = timeline.list_first_contact_times()
     rows = (
-        [(len(times_s), *(_get_percentile(times_s, percent) for percent in (50, 99, 100)))] if times_s else []
+        [(len(times_s), *(get_percentile(times_s, percent) for percent in (50, 99, 100)))] if times_s else []
     )
-    return _format_table(("First contacts across the bridge", "50%, s", "99%, s", "Last, s"), rows)
+    return format_table(("First contacts across the bridge", "50%, s", "99%, s", "Last, s"), rows)
 
 
 def _list_cpu_rows(timeline: Timeline, end_s: float) -> Iterator[Sequence[object]]:
@@ -224,23 +206,23 @@ def _format_critical_path(timeline: Timeline, phase: str) -> str:
         for hop in hops
     )
     header = ("At, s", "Hop, ms", "Least, ms", "Loss, %", "Sender's CPU, %", "Own CPU, %")
-    return _format_table((f"{phase}: node (links)", *header), rows)
+    return format_table((f"{phase}: node (links)", *header), rows)
 
 
 def format_time_table(timeline: Timeline) -> str:
     last_times_s = timeline.phases[PREFERRED_PHASE] or timeline.phases[ROUTE_PHASE]
     if not last_times_s:
         return "No node got a new locator or a route to another network.\n"
-    end_s = min(_get_percentile(last_times_s.values(), 90), timeline.end_s)
+    end_s = min(get_percentile(last_times_s.values(), 90), timeline.end_s)
     phase_header = ("Phase", "Nodes", "50%, s", "90%, s", "Last, s", "The last tenth: why, by node count")
     cpu_header = ("Computing", "Sending", "Netlink", "Disk", "Stolen", "Waiting")
     wait_header = ("From, s", "Step", "Waits for", "Time, %", "Offered to the bridge, %", "Busy CPUs")
     tables = [
         _format_limits(timeline),
-        _format_table(phase_header, _list_phase_rows(timeline)),
+        format_table(phase_header, _list_phase_rows(timeline)),
         _format_first_contacts(timeline),
-        _format_table((f"Percent of the first {end_s:.2f} s", *cpu_header), _list_cpu_rows(timeline, end_s)),
-        _format_table(
+        format_table((f"Percent of the first {end_s:.2f} s", *cpu_header), _list_cpu_rows(timeline, end_s)),
+        format_table(
             wait_header, _list_wait_rows(timeline, timeline.bridge, end_s) if timeline.bridge else ()
         ),
         *(

@@ -4,7 +4,7 @@ import json
 import math
 import subprocess
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from ipaddress import IPv6Address
 from pathlib import Path
 from typing import Any
@@ -19,7 +19,7 @@ INSTALLED_PHASE = "New locator installed"
 PREFERRED_PHASE = "New locator preferred"
 REMOVED_PHASE = "Old locator removed"
 LOAD_FIELDS = ("compute_s", "send_s", "netlink_s", "disk_s")
-_LINE_TYPES = ("operation", "address", "route", "event", "cpu", "control", "stable_probe", "end")
+_LINE_TYPES = ("operation", "address", "route", "event", "cpu", "control", "stable_probe", "time_zero", "end")
 
 Line = dict[str, Any]
 
@@ -41,6 +41,17 @@ def _read_lines(scenario_path: Path, record_paths: Sequence[Path]) -> Iterator[L
             raise LabError(message.strip().removeprefix("vento-check: "))
 
 
+def _select_interval(lines: Iterable[Line], start_s: float, end_s: float) -> Iterator[Line]:
+    """Keeps the lines between these offsets from time 0, and the earlier locators and CPU times."""
+    time_zero_s = math.inf
+    for line in lines:
+        if line["type"] == "time_zero":
+            time_zero_s = min(time_zero_s, line["t"])
+        offset_s = line["t"] - time_zero_s
+        if offset_s <= end_s and (offset_s >= start_s or line["type"] in ("address", "cpu")):
+            yield line
+
+
 def _get_network(address: str) -> bytes:
     return IPv6Address(address.partition("/")[0]).packed[:10]
 
@@ -56,13 +67,19 @@ def _find_main_event(operations: Sequence[Line]) -> Line | None:
 class Timeline:
     """The main event is the last `link_up`, or else the last operation, or else the cold start.
 
-    All times count from it.
+    With `interval_s`, it is the first operation in that interval of the scenario. All times count from it.
     """
 
-    def __init__(self, scenario_path: Path, record_paths: Sequence[Path]) -> None:
+    def __init__(
+        self, scenario_path: Path, record_paths: Sequence[Path], interval_s: Sequence[float] | None = None
+    ) -> None:
         self.scenario = load_scenario(scenario_path)
-        lines = list(_read_lines(scenario_path, record_paths))
-        self.event = _find_main_event([line for line in lines if line["type"] == "operation"])
+        all_lines = _read_lines(scenario_path, record_paths)
+        lines = list(_select_interval(all_lines, *interval_s) if interval_s else all_lines)
+        operations = [line for line in lines if line["type"] == "operation"]
+        if interval_s and not operations:
+            raise LabError(f"--between: no event from {interval_s[0]:g} to {interval_s[1]:g} s after time 0")
+        self.event = operations[0] if interval_s else _find_main_event(operations)
         start_s = self.event["t"] if self.event else 0
         self.bridge: Link | None = None
         if self.event and self.event["op"] == "link_up":

@@ -11,14 +11,21 @@ from typing import Any
 from .display import print_message
 from .errors import LabError
 from .programs import get_program_path
-from .record import DERIVED_RECORD_FILE, FLOW_COUNTS_FILE, RECORD_FILE, SCENARIO_FILE
+from .record import (
+    DERIVED_RECORD_FILE,
+    FLOW_COUNTS_FILE,
+    RECORD_FILE,
+    SCENARIO_FILE,
+    read_complete_lines,
+    read_typed_lines,
+)
 from .scenario import Scenario, load_scenario
 
 # A host that dies has not yet logged the packets that it received in this last interval.
 _UNLOGGED_INTERVAL_S = 0.5
 
 
-@dataclass
+@dataclass(slots=True)
 class _Batch:
     first_send_s: float = float("inf")
     sent_count: int = 0
@@ -32,26 +39,15 @@ class _Batch:
 _Batches = defaultdict[tuple[int, bool, int], _Batch]
 
 
-def _read_complete_lines(path: Path) -> Iterator[str]:
-    """Skips blank lines, and a last line that a dying host left incomplete."""
-    with path.open(encoding="utf-8-sig") as file:
-        yield from (line for line in file if line.endswith("\n") and line.strip())
-
-
-def _find_line(path: Path, line_type: str) -> Any:
-    lines = (json.loads(line) for line in _read_complete_lines(path) if f'"{line_type}"' in line)
-    return next((line for line in lines if line["type"] == line_type), None)
-
-
 def _find_failure_time(path: Path) -> float | None:
     """A record without an `end` line is that of a host that lost power after its last line."""
-    if _find_line(path, "end"):
+    if any(read_typed_lines(path, "end")):
         return None
-    return max(float(json.loads(line)["t"]) for line in _read_complete_lines(path))
+    return max(float(json.loads(line)["t"]) for line in read_complete_lines(path))
 
 
 def _add_flow_counts(path: Path, directory_index: int, batches: _Batches) -> None:
-    for line in _read_complete_lines(path):
+    for line in read_complete_lines(path):
         flow, is_stable, batch_number, first_send_s, sent_count, received_count, late_count = line.split(",")
         batch = batches[int(flow), is_stable == "1", int(batch_number)]
         batch.sent_count += int(sent_count)
@@ -71,7 +67,7 @@ def derive_lines(scenario: Scenario, directories: Sequence[Path]) -> Iterator[di
     for index, directory in enumerate(directories):
         try:
             _add_flow_counts(directory / FLOW_COUNTS_FILE, index, batches)
-            host = _find_line(directory / RECORD_FILE, "host")
+            host = next(read_typed_lines(directory / RECORD_FILE, "host"), None)
             if host is None:
                 raise LabError(f"{directory / RECORD_FILE} has no 'host' line")
             lines.append([host])
@@ -122,7 +118,11 @@ def mark_report_failed(report_path: Path, failure_class: str, message: str) -> N
 
 
 def check_records(
-    directories: Sequence[Path], report_path: Path, html_path: Path | None = None, is_quiet: bool = False
+    directories: Sequence[Path],
+    report_path: Path,
+    html_path: Path | None = None,
+    is_quiet: bool = False,
+    prints_all_violations: bool = False,
 ) -> int:
     """Writes the report, prints its summary unless `is_quiet`, and returns the exit status."""
     scenario_path = directories[0].absolute() / SCENARIO_FILE
@@ -137,6 +137,7 @@ def check_records(
         file.writelines(json.dumps(line) + "\n" for line in derive_lines(scenario, directories))
     records = [directory.absolute() / RECORD_FILE for directory in directories]
     options = [f"--report={report_path}", *([f"--html={html_path}"] if html_path else [])]
+    options += ["--all-violations"] * prints_all_violations
     status = subprocess.call(
         [get_program_path("vento-check"), scenario_path, *records, derived_path, *options],
         stdout=subprocess.DEVNULL if is_quiet else None,
