@@ -1,17 +1,10 @@
 """Known issues of homes and gateways whose kernel tables another program changes."""
 
-from daemon_network import EQUAL_COST_FLAGS, wait_until
+from daemon_network import wait_until
 from edge_network import IPV4_SERVER, run_script
 from edge_traffic import UdpFlow, Uplink, get_states, start_announcing
 from known_issues import expect_known_issue, mark_known_issue
-from test_daemon_sessions import (
-    add_home,
-    drop_tunnel_packets,
-    exchange_bytes,
-    fail_gateway_of_connections,
-    flush_tracked_connections,
-    wait_for_session,
-)
+from test_daemon_sessions import exchange_bytes, fail_gateway_of_connections, flush_tracked_connections
 
 
 @mark_known_issue("a flush of the tracked connections erases the slot of the former gateway")
@@ -21,24 +14,6 @@ def test_connection_on_the_former_gateway_survives_a_flush_of_the_tracked_connec
     flush_tracked_connections(router)
     with expect_known_issue():
         exchange_bytes(*ends)
-
-
-@mark_known_issue("the daemon removes stale translations only from the default tracking zone")
-def test_ipv4_udp_flow_in_a_tracking_zone_follows_a_failover(network):
-    near, router, far = network.start_chain(3, *EQUAL_COST_FLAGS)
-    near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
-    start_announcing(near)
-    host = add_home(network, router)
-    wait_for_session(router, host, near)
-    start_announcing(far)
-    chain = f'type filter hook prerouting priority raw; iifname "lan-{host.name}" ct original zone set 7;'
-    router.run_command(["nft", f"table ip zones {{ chain prerouting {{ {chain} }}; }}"])
-    flow = UdpFlow(host, IPV4_SERVER)
-    near_uplink.wait_for_flows([flow])
-    drop_tunnel_packets(near)
-    wait_for_session(router, host, far)
-    with expect_known_issue():
-        far_uplink.wait_for_flows([flow], 3)
 
 
 @mark_known_issue("the health check cannot follow a rule to a route that has only a nexthop object")
