@@ -158,6 +158,8 @@ def test_stall_of_the_lab_overflows_no_queue(tmp_path, stalled_workers):
     lines = [line for line in derive_lines(mesh.scenario, [tmp_path / "record"]) if line["type"] == "flow"]
     assert sum(line["sent_count"] for line in lines) > 1000
     assert sum(line["lost_count"] for line in lines) == 0
+    counters = read_lines(mesh.record.path, "counter")
+    assert sum(line["count"] for line in counters if line["name"] == "lag_admissions") > 100
 
 
 def test_segment_is_one_interface_whose_links_fail_separately(tmp_path):

@@ -38,7 +38,7 @@ Delivery LinkDirection::propagate_frame(const FrameInfo& frame, double now_s, Tr
   if (is_blocked_) return {};
   Delivery delivery{.copy_count = 1,
                     .delay_s = transmission.wait_s + attributes_.delay_ms / 1000,
-                    .lag_s = transmission.lag_s};
+                    .transmission = transmission};
   if (frame.kind != FrameKind::kControl && frame.kind != FrameKind::kOther) return delivery;
   if (frame.kind == FrameKind::kControl) {
     delivery.delay_s += attributes_.control_delay_ms / 1000;

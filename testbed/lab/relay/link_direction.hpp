@@ -37,8 +37,7 @@ struct Delivery {
   /// 0 if the frame is dropped.
   int copy_count = 0;
   double delay_s = 0;
-  /// The frame's lag if it is delivered after `delay_s`.
-  double lag_s = 0;
+  Transmission transmission{};
   bool has_overflowed = false;
 };
 

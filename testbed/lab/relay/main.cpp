@@ -185,12 +185,14 @@ class Relay {
                                     ? link.direction.propagate_frame(frame, now_s, *transmission, generator_)
                                     : link.direction.transmit_frame(frame, now_s, generator_);
       if (delivery.has_overflowed) record_overflow(port, link, frame);
+      if (delivery.transmission.is_admitted_for_lag && frame.is_flow()) ++lag_admission_count_;
       for (int copy = 0; copy < delivery.copy_count; ++copy) {
-        queue_.emplace(now_s + delivery.delay_s,
-                       DelayedFrame{link.peer_index,
-                                    offload,
-                                    {bytes.begin(), bytes.end()},
-                                    frame.is_flow() ? std::optional(delivery.lag_s) : std::nullopt});
+        queue_.emplace(
+            now_s + delivery.delay_s,
+            DelayedFrame{link.peer_index,
+                         offload,
+                         {bytes.begin(), bytes.end()},
+                         frame.is_flow() ? std::optional(delivery.transmission.lag_s) : std::nullopt});
       }
     }
   }
@@ -237,6 +239,10 @@ class Relay {
   void record_measurements() {
     const double now_s = worker_.get_time();
     for (const Json& line : tunnels_.take_lines(now_s)) record_.write_line(line.dump());
+    if (const auto count = std::exchange(lag_admission_count_, 0); count > 0) {
+      const Json line{{"type", "counter"}, {"t", now_s}, {"name", "lag_admissions"}, {"count", count}};
+      record_.write_line(line.dump());
+    }
     for (auto& [index, port] : ports_) {
       for (PortLink& link : port.links) {
         const auto byte_count = link.direction.take_control_byte_count(now_s);
@@ -279,6 +285,7 @@ class Relay {
   std::map<int, int> heartbeat_ports_;
   TunnelMeter tunnels_;
   bool can_sleep_ = true;
+  std::uint64_t lag_admission_count_ = 0;
   double max_backlog_s_ = 0;
   /// By delivery time.
   std::multimap<double, DelayedFrame> queue_;

@@ -55,15 +55,16 @@ std::optional<Transmission> TransmitQueue::add_frame(Medium& medium, const Frame
   const QueuedFrame actual{now_s, std::max(now_s, medium.busy_until_s) + airtime_s, frame.size};
   const double nominal_s = now_s - std::min(frame.lag_s, kMaxLagS);
   const QueuedFrame nominal{nominal_s, medium.nominal_schedule.find_end_s(nominal_s, airtime_s), frame.size};
-  if (count_bytes(frames_, actual, bytes_per_s) > max_byte_count &&
-      count_bytes(nominal_frames_, nominal, bytes_per_s) > max_byte_count)
-    return std::nullopt;
+  const bool is_full = count_bytes(frames_, actual, bytes_per_s) > max_byte_count;
+  if (is_full && count_bytes(nominal_frames_, nominal, bytes_per_s) > max_byte_count) return std::nullopt;
   medium.busy_until_s = actual.end_s;
   frames_.push_back(actual);
   medium.nominal_schedule.reserve_interval(nominal.arrival_s, nominal.end_s);
   nominal_frames_.insert(std::ranges::upper_bound(nominal_frames_, nominal.end_s, {}, &QueuedFrame::end_s),
                          nominal);
-  return Transmission{.wait_s = actual.end_s - now_s, .lag_s = std::max(0.0, actual.end_s - nominal.end_s)};
+  return Transmission{.wait_s = actual.end_s - now_s,
+                      .lag_s = std::max(0.0, actual.end_s - nominal.end_s),
+                      .is_admitted_for_lag = is_full};
 }
 
 }  // namespace vento::lab

@@ -28,6 +28,8 @@ struct Transmission {
   double wait_s = 0;
   /// The frame's lag at that time.
   double lag_s = 0;
+  /// The queue had room only at the frame's nominal time.
+  bool is_admitted_for_lag = false;
 };
 
 class TransmitQueue {
