@@ -25,6 +25,12 @@ One 32-core host cannot answer them. 300 daemons with the lab take about 6 cores
 7. Do the lab and the clean phases (merges, crowd, partition) hold with about six daemons on each one-core machine? Nearly every link is then a tunnel, and beyond 256 machines the first packet
    to a peer can wait for seconds. That spoiled [the only run on 1,000](three-valleys.md#1000-machines). 270 is the smallest number that shows it.
 
+## Questions for the third real run
+
+8. With the new repair of a valley without quorums, the new order of exports and the [relay's lag](relay-lag.md), which violations remain among 6,000 real daemons on 32 machines, with delay and jitter?
+   If none do, a run on 1,000 machines is worth its cost.
+9. What has the peak reference merge gained on real daemons? Old and new run alternately on 20 of the same machines, three times each.
+
 ## Faults of the test bed
 
 | Fault | Evidence | Change |
@@ -49,7 +55,7 @@ The round trip between machines was 5 ms, with 4 ms of jitter. The hosts' load w
 | Nodes that renumbered | 4,268 | 6,000 |
 | Most stolen share of a host's second, %; longest delay between hosts, s | 56; 0.35 | 61; 0.36 |
 
-The four early violations are single packets to stable addresses. One met a full queue of a sector; three in the drain of the second merge are not traced.
+The four early violations are single packets to stable addresses, each of which met a full queue. Three were on a host that lost 40 to 70% of its time to other guests.
 
 ### The power loss
 
@@ -58,9 +64,15 @@ The four early violations are single packets to stable addresses. One met a full
 2. 26 s after the fault, 29 level-1 groups each found a network. Their Notify waves wait behind the exports, so every one of them switches only at its timeout of 15 s.
 3. Meanwhile about 300 connected nodes, whose own groups have failed, find no working neighbor and found a network each. They use up the 128 admissions of every router, so later moves get provisional answers.
 4. The networks merge in five generations, at 15 to 25 s each. The 570 routers and their 670 orphaned leaves return into that queue. Lookups fail for up to 104 s, although the locators are often routed.
-5. In the second run the root, whose coordinator was in that valley, closed 38 s after the fault without a logged count, so the other valleys renumbered too. Its count probably waited at the bridges.
+5. In the second run the root's coordinator was one of those founders. It closed the root 3.6 s later as the smaller part of a split, so the other valleys renumbered too.
 
-[exports-across-slow-links.md](exports-across-slow-links.md) has the options for the first two. In the second run, 414 violations name a few new /120s, for which the sampled walks end at one router without a route. That is not traced.
+[exports-across-slow-links.md](exports-across-slow-links.md) has the options for the first two. Only 41 of the second run's violations precede the return of the 570 routers:
+
+| Violations | Cause |
+|--:|---|
+| 414 | A returned hub with 241 links was at 100% of its CPU for 128 s, and its uplink ended their adjacency. The four overflow groups of its leaves had no route for 13 s |
+| About 270 | First lookups of restarted or orphaned sources, mostly in small networks. Their flows to locators worked within 5 s, and to stable addresses 25 s later at the median and 96 s at most |
+| 315 | One server restarted into a network of ten nodes that the mesh did not route. Its group's merge waited in Confirm for 64 s |
 
 ### The timer of a repair
 
@@ -99,7 +111,7 @@ largest hubs had 4 cores, the next ten 2, and the other 255 one core and 3 to 6 
 
 The lab works at this density, and no tunnel delayed a frame for seconds. All 28 flows cross one link of 12 Mbit/s, whose sender ran on the host with 65% stolen time. Its queue dropped 1,924 packets,
 of which 1,030 had waited over 10 ms for the relay: after each stall, the frames enter the 16 KiB queue together. Among 1,000 such machines several will be that slow, so **that run cannot be clean with
-this relay,** whatever the daemon does. The relay could instead queue a frame at its time of arrival and pace its release. That changes a test, so it needs a review.
+this relay,** whatever the daemon does. [Flow packets now carry their lag](relay-lag.md).
 
 ## The steps of a run on many machines
 
