@@ -65,3 +65,24 @@ def test_clone_yields_within_12_s_of_a_link_to_the_network_of_the_original(tmp_p
         violations = run_scenario(tmp_path, scenario, seed)["promises"]["traffic_continuity"]["violations"]
         with expect_known_issue():
             assert [entry for entry in violations if "to the stable address" in entry["message"]] == []
+
+
+@mark_known_issue("a clone in a large network yields only after the merge", is_intermittent=True)
+def test_clone_yields_within_12_s_of_a_slow_link_between_large_networks(tmp_path):
+    stars = [range(46), range(46, 80)]
+    links = [{"source": star[0], "target": leaf, "delay_ms": 2} for star in stars for leaf in star[1:]]
+    scenario = {
+        "nodes": [{"id": node} for star in stars for node in star],
+        "links": [*links, {"source": 0, "target": 46, "delay_ms": 700, "rate_kbit": 256, "up": False}],
+        "events": [
+            {"at_s": 1, "op": "stop", "nodes": [1]},
+            {"at_s": 5, "op": "clone_state", "nodes": [79, 1]},
+            {"at_s": 5, "op": "start", "nodes": [1]},
+            {"at_s": 15, "op": "link_up", "links": [[0, 46]]},
+        ],
+        "flows": [{"source": 2, "target": 79}],
+        "duration_s": 50,
+    }
+    outage_s = run_scenario(tmp_path, scenario, 1)["stable_max_outage_s"]
+    with expect_known_issue():
+        assert outage_s <= 12

@@ -3,6 +3,7 @@
 import json
 import random
 import subprocess
+from itertools import combinations
 from pathlib import Path
 
 import pytest
@@ -66,3 +67,22 @@ def test_mover_stays_reachable_next_to_a_paused_daemon(run_scenario):
     report = run_scenario(json.loads((Path(__file__).parent / "open/mixed-32000128.json").read_text()))
     with expect_known_issue():
         assert report["promises"]["traffic_continuity"]["violations"] == []
+
+
+@mark_known_issue("routers that share the airtime of a segment space their frames", is_intermittent=True)
+def test_crowded_segment_joins_another_network_within_2_s(run_scenario):
+    chain, segment = range(40), range(40, 64)
+    pairs = combinations(segment, 2)
+    scenario = {
+        "nodes": [{"id": node} for node in (*chain, *segment)],
+        "links": [
+            *({"source": node, "target": node + 1, "delay_ms": 1, "up": node != 39} for node in chain),
+            *({"source": first, "target": second, "delay_ms": 1, "segment": 1} for first, second in pairs),
+        ],
+        "segments": [{"id": 1, "rate_kbit": 20_000}],
+        "events": [{"at_s": 8, "op": "link_up", "links": [[39, 40]]}],
+        "duration_s": 25,
+    }
+    settled_s = run_scenario(scenario)["settled_s"]
+    with expect_known_issue():
+        assert settled_s < 2
