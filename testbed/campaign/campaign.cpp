@@ -19,6 +19,8 @@ struct CampaignResults {
   std::size_t failed_count = 0;
   /// By seed. These seeds count neither as passed nor as failed.
   std::multimap<std::uint64_t, std::string> inconclusive_messages;
+  /// By seed, whatever its verdict.
+  std::multimap<std::uint64_t, std::string> loop_messages;
   /// The smallest scenario first.
   std::map<std::string, std::vector<TrialResult>> failures_by_class;
   std::map<std::string, std::size_t> fault_counts_by_step;
@@ -30,12 +32,11 @@ std::string describe_failure(const TrialResult& failure) {
                      failure.verdict.message);
 }
 
-std::filesystem::path write_replay(const CampaignOptions& options, const TrialResult& failure,
-                                   std::string_view suffix) {
+std::filesystem::path write_replay(const CampaignOptions& options, const RunInput& replay,
+                                   std::string_view prefix, std::string_view suffix = "") {
   std::filesystem::create_directories(options.output_directory);
-  auto path = options.output_directory / fmt::format("{}-{}{}.json", failure.verdict.failure_class,
-                                                     failure.replay.settings.seed, suffix);
-  write_output_file(path, format_run_input(failure.replay) + "\n");
+  auto path = options.output_directory / fmt::format("{}-{}{}.json", prefix, replay.settings.seed, suffix);
+  write_output_file(path, format_run_input(replay) + "\n");
   return path;
 }
 
@@ -48,13 +49,17 @@ CampaignResults run_seeds(const CampaignOptions& options, std::ostream& log) {
   };
   run_trials(options.count_seeds(), options.limits, get_trial, [&](TrialResult result) {
     for (const std::string& step : result.fault_steps) ++results.fault_counts_by_step[step];
+    if (!result.verdict.loop_message.empty()) {
+      results.loop_messages.emplace(result.replay.settings.seed, result.verdict.loop_message);
+      write_replay(options, result.replay, "loop");
+    }
     if (!result.verdict.inconclusive_message.empty()) {
       results.inconclusive_messages.emplace(result.replay.settings.seed, result.verdict.inconclusive_message);
     } else if (result.verdict.failure_class.empty()) {
       ++results.passed_count;
     } else {
       ++results.failed_count;
-      write_replay(options, result, "");
+      write_replay(options, result.replay, result.verdict.failure_class);
       auto& failures = results.failures_by_class[result.verdict.failure_class];
       failures.push_back(std::move(result));
     }
@@ -105,7 +110,8 @@ void shrink_smallest_failures(const CampaignResults& results, const CampaignOpti
       selected.size(), {options.limits.job_count},
       [&](std::size_t index, std::FILE* output) {
         const TrialResult shrunk = shrink_failure(selected[index], options);
-        fmt::print(output, "vento-sim run {}\n  {}\n", write_replay(options, shrunk, "-shrunk").string(),
+        fmt::print(output, "vento-sim run {}\n  {}\n",
+                   write_replay(options, shrunk.replay, shrunk.verdict.failure_class, "-shrunk").string(),
                    describe_failure(shrunk));
       },
       [&](std::size_t, const TaskResult& task) { log << task.output << task.standard_error << std::flush; });
@@ -119,6 +125,8 @@ bool run_campaign(const CampaignOptions& options, std::ostream& log) {
     log << fmt::format("faults injected at {}: {}\n", step, count);
   for (const auto& [seed, message] : results.inconclusive_messages)
     log << fmt::format("inconclusive: seed {}: {}\n", seed, message);
+  for (const auto& [seed, message] : results.loop_messages)
+    log << fmt::format("loop: seed {}: {}\n", seed, message);
   for (const auto& [failure_class, failures] : results.failures_by_class) {
     log << fmt::format("{}: {} of {} seeds\n", failure_class, failures.size(), options.count_seeds());
     for (const TrialResult& failure :

@@ -24,7 +24,8 @@ void run_trial_in_child(const Trial& trial, std::FILE* output) {
   const Verdict verdict = classify_report(simulation.run_scenario());
   write_line({{"class", verdict.failure_class},
               {"message", verdict.message},
-              {"inconclusive", verdict.inconclusive_message}});
+              {"inconclusive", verdict.inconclusive_message},
+              {"loop", verdict.loop_message}});
 }
 
 TrialResult parse_task_result(const Trial& trial, const TaskResult& task) {
@@ -38,7 +39,7 @@ TrialResult parse_task_result(const Trial& trial, const TaskResult& task) {
       result.replay = parse_run_input(line["replay"].get<std::string>());
       result.fault_steps.push_back(line["step"]);
     } else {
-      result.verdict = {line["class"], line["message"], line["inconclusive"]};
+      result.verdict = {line["class"], line["message"], line["inconclusive"], line["loop"]};
     }
   }
   return result;
@@ -52,9 +53,14 @@ std::string describe_inconclusive_observation(const Report& report) {
   return {};
 }
 
-}  // namespace
+std::string describe_longest_loop(const Report& report) {
+  const Report loop = report.value("longest_loop", Report());
+  if (loop.is_null()) return {};
+  return fmt::format("for {} s at {} s, {}", report.at("max_loop_s").dump(), loop.at("t").dump(),
+                     loop.at("message").get<std::string>());
+}
 
-Verdict classify_report(const Report& report) {
+Verdict classify_checks(const Report& report) {
   if (report.at("passed")) {
     // With fewer than 100 flows, that percentile is the slowest.
     const Report recovery_s = report.value("internet_recovery_p99_s", Report(0));
@@ -77,6 +83,14 @@ Verdict classify_report(const Report& report) {
     verdict = {name, violation.at("message")};
   }
   if (report.contains("failure")) return {report["failure"]["class"], report["failure"]["message"]};
+  return verdict;
+}
+
+}  // namespace
+
+Verdict classify_report(const Report& report) {
+  Verdict verdict = classify_checks(report);
+  verdict.loop_message = describe_longest_loop(report);
   return verdict;
 }
 

@@ -14,6 +14,8 @@ struct Verdict {
   std::string message;
   /// The first inconclusive observation of a run without a violation, with its promise. Empty if it has none.
   std::string inconclusive_message;
+  /// The longest forwarding loop, whether or not the run passed. Empty if it had none.
+  std::string loop_message;
 };
 
 struct TrialResult {
