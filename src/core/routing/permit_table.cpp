@@ -237,8 +237,13 @@ void PermitTable::remove_neighbor(NeighborId neighbor) {
   if (peer == nullptr) return;
   neighbors_.erase(neighbor);
   needs_full_update_ = true;
-  *peer = {peer->address, peer->mac_address, peer->record_count, PeerState::kLost,
-           context_.now + kLostPeerLifetime};
+  *peer = {peer->address,
+           peer->mac_address,
+           peer->record_count,
+           PeerState::kLost,
+           context_.now + kLostPeerLifetime,
+           0,
+           peer->has_renewed};
   remove_users(*peer, [](User& user) {
     user = {.peer = user.peer, .rank = user.rank, .is_retained = true};
     return user.rank == kInfiniteRank;
@@ -295,7 +300,11 @@ void PermitTable::handle_batch(NeighborId neighbor, const std::optional<PermitBa
   for (const PrefixRank& renewal : decode_permit_records(batch->renewals))
     accept_request(renewal, *peer, true);
   for (const PrefixRank& permit : decode_permit_records(batch->permits)) accept_permit(permit, *peer);
-  if (batch->is_complete) remove_users(*peer, [](User& user) { return user.is_retained; });
+  if (batch->is_complete) {
+    remove_users(*peer, [](User& user) { return user.is_retained; });
+    needs_full_update_ |=
+        !std::exchange(peer->has_renewed, true) && has_inherited_routes_ && peer->has_history;
+  }
   if (peer->record_count + peer->releases.size() <= kMaxRecordsPerPeer) return;
   remove_users(*peer, [](User&) { return true; });
   links_.abort_adjacency(neighbor);
@@ -305,7 +314,7 @@ void PermitTable::accept_first_batch(Peer& peer, const std::optional<PermitBatch
   needs_full_update_ |= !batch || peer.has_history || neighbors_.size() == 1;
   if (!batch) {
     remove_users(peer, [](User&) { return true; });
-    peer = {peer.address, peer.mac_address, peer.record_count, PeerState::kLegacy, {}, peer.neighbor};
+    peer = {peer.address, peer.mac_address, peer.record_count, PeerState::kLegacy, {}, peer.neighbor, true};
   } else if (batch->voids_permits && peer.has_history) {
     drop_routes(peer, true);
   }
@@ -330,8 +339,11 @@ void PermitTable::accept_request(const PrefixRank& request, Peer& peer, bool is_
   user.is_retained = false;
   if (!is_renewal) return;
   user.rank = std::min({user.rank, request.rank - 1, kRankLimit - 1});
-  // The packets must keep their next hop when the enclosing route changes.
+  if (entry.installed.action != Action::kNone) return;
+  // The packets must not follow the enclosing route when that changes.
   install_target(request.prefix, entry, find_installed_target(request.prefix));
+  // The previous daemon had a permit for a route that its kernel has only in the aggregate.
+  entry.shares_permit = !has_inherited_routes_ || context_.now >= context_.start_time + kLostPeerLifetime;
 }
 
 void PermitTable::accept_permit(const PrefixRank& permit, Peer& peer) {
@@ -549,6 +561,10 @@ bool PermitTable::update_entry(Entries::iterator item, const Enclosure& enclosur
   awaited_routes_.erase(prefix);
   switching_routes_.erase(prefix);
   const Instant next_full_update = std::exchange(next_update_, kNever);
+  entry.shares_permit = entry.shares_permit && entry.installed.peer != nullptr &&
+                        entry.get_rank(*entry.installed.peer) >= entry.get_lowest_permit();
+  if (entry.shares_permit && entry.installed != enclosure.installed)
+    install_target(prefix, entry, {Action::kDrop});
   const Target target = select_target(entry, enclosure);
   const bool is_exempt = target.peer != nullptr && hub_ != 0 && target.peer->neighbor == hub_ &&
                          !enclosure.has_users && entry.users.empty();
@@ -625,6 +641,11 @@ Instant PermitTable::get_wait_start(const Entry& entry, Target target, const Enc
 Duration PermitTable::get_drain_time(const Entry& entry, const Enclosure& enclosure) const {
   const Peer* next_hop = entry.installed.peer;
   if (entry.users.empty()) {
+    // The next hop of an inherited enclosing route may be a user that this daemon does not know of.
+    if (const Peer* peer = enclosure.installed.peer; has_inherited_routes_ && peer != nullptr &&
+                                                     !peer->has_renewed &&
+                                                     (peer->has_history || peer->state == PeerState::kLost))
+      return kLostPeerLifetime;
     // The enclosing route drops the packets until it has a permit, or may still rely on this one.
     if (next_hop != nullptr && enclosure.installed != enclosure.target)
       return enclosure.installed.peer == nullptr ? kMoveTimeout : kMaxPermitDelay;
@@ -700,7 +721,7 @@ void PermitTable::approach_target(const Ipv6Prefix& prefix, Entry& entry, Target
 
 void PermitTable::install_target(const Ipv6Prefix& prefix, Entry& entry, Target target) {
   if (std::exchange(entry.installed, target) == target) return;
-  entry.is_exempt = false;
+  entry.is_exempt = entry.shares_permit = false;
   changed_routes_.push_back(prefix);
 }
 

@@ -112,6 +112,8 @@ class PermitTable {
     /// Only while it is lost.
     Instant expiry{};
     NeighborId neighbor = 0;
+    /// This daemon has had all its renewals. Until then it may forward by any permit of a previous daemon.
+    bool has_renewed = false;
     /// Still to be sent.
     RecordQueue releases, requests, renewals, permits;
     std::uint32_t sent_sequence = 0;
@@ -195,6 +197,8 @@ class PermitTable {
     Instant selection_time = Instant::min();
     /// `installed` has no permit. See set_hub.
     bool is_exempt = false;
+    /// `installed` is a copy of the enclosing route, and has only that route's permit so far.
+    bool shares_permit = false;
     /// Since when a user waits, or kNever.
     Instant waiting_since = kNever;
     /// While it yields or `is_copy`, it sends no request before this time.

@@ -394,6 +394,35 @@ TEST_F(PermitTableTest, ARestartedDaemonLearnsWhatItsKernelIsUsedFor) {
   EXPECT_EQ(walk_routes(2), kLocal);
 }
 
+TEST_F(PermitTableTest, AnInheritedRouteStaysWhileTheEnclosingOneLeadsToAStoppedDaemon) {
+  connect_nodes({{0, 1}, {1, 2}});
+  install_path(kGroup, {1, 2}, kDrop);
+  install_path(kLocator, {2, 1, 0});
+  start_daemon(1);
+  select_route(1, kLocator, kNoRoute);
+  advance_time(kStaleRouteLifetime);
+  EXPECT_EQ(walk_routes(2), kLocal);
+  select_route(2, kLocator, kNoRoute);
+  connect_nodes({{1, 2}});
+  deliver_batches();
+  EXPECT_EQ(get_next_hop(1), 2);
+}
+
+TEST_F(PermitTableTest, ARenewedRouteWithoutAPermitOfItsOwnEndsWithTheEnclosingRoute) {
+  connect_nodes({{0, 1}, {1, 2}});
+  install_path(kLocator, {2, 1, 0});
+  nodes[1].kernel_routes.clear();
+  start_daemon(1);
+  connect_nodes({{1, 3}});
+  install_path(kGroup, {1, 3}, kDrop);
+  stalled_nodes = {3};
+  connect_nodes({{1, 2}});
+  deliver_batch({2, 1});
+  EXPECT_EQ(get_next_hop(1), 3);
+  select_route(1, kGroup, kDrop);
+  EXPECT_EQ(get_next_hop(1), kDrop);
+}
+
 TEST_F(PermitTableTest, ARebootedNeighborGetsNoPermitWhileARouteLeadsToIt) {
   connect_nodes({{0, 1}, {1, 2}});
   install_path(kGroup, {2}, kDrop);
