@@ -91,16 +91,27 @@ bool RestartFilter::has_rejoined() {
   return pending_peers_.empty() && have_next_hops_returned(links_, groups_, inherited_routes_, false);
 }
 
+bool RestartFilter::has_new_prefix(const Membership& group, const Ipv6Prefix& prefix) const {
+  const auto address = std::ranges::find(group.addresses, prefix,
+                                         [](const GroupAddress& other) { return other.prefix.to_ipv6(); });
+  if (address == group.addresses.end()) return false;
+  if (group.is_founded_here && !group.view.holder.is_root() && address == group.addresses.begin())
+    return true;
+  const auto has_inherited_route = [&](const GroupAddress& other) {
+    return std::ranges::any_of(inherited_routes_, [outer = other.prefix.to_ipv6()](const KernelRoute& route) {
+      return outer.contains(route.prefix);
+    });
+  };
+  return !has_inherited_route(*address) && std::ranges::any_of(group.addresses, has_inherited_route);
+}
+
 bool RestartFilter::is_postponed(const KernelRoute& route, NeighborId origin) const {
   if (state_ == State::kFinished || route.prefix.length == 128 || !kLocatorSpace.contains(route.prefix))
     return false;
-  // No inherited route serves a sibling that this daemon has founded, and its neighbors need a permit for it.
-  const bool is_new_sibling = std::ranges::any_of(groups_.get_memberships(), [&](const auto& entry) {
-    const Membership& group = entry.second;
-    return group.is_founded_here && !group.view.holder.is_root() && !group.addresses.empty() &&
-           group.addresses.front().prefix.to_ipv6() == route.prefix;
-  });
-  if (is_new_sibling) return false;
+  // No inherited route serves a new prefix, and the neighbors need a permit for it.
+  if (std::ranges::any_of(groups_.get_memberships(),
+                          [&](const auto& entry) { return has_new_prefix(entry.second, route.prefix); }))
+    return false;
   // The members of a group that this node is rejoining may still forward through it.
   // If they did, the kernel has a route inside that group.
   const auto is_inside = [&](const KernelRoute& inherited) {

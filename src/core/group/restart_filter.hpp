@@ -38,6 +38,9 @@ class RestartFilter {
   };
 
   bool has_rejoined();
+  /// Returns whether `prefix` is that of a sibling that this daemon has founded, or one to which `group` has
+  /// moved since the previous daemon ran.
+  [[nodiscard]] bool has_new_prefix(const Membership& group, const Ipv6Prefix& prefix) const;
   [[nodiscard]] bool has_all_routes(NeighborId neighbor, const NodeSummary& summary) const;
 
   Context& context_;

@@ -46,6 +46,25 @@ TEST_F(RestartFilterTest, DoesNotPostponeTheRouteOfASiblingThatThisDaemonHasFoun
   EXPECT_TRUE(filter.is_postponed(unreachable, 0));
 }
 
+TEST_F(RestartFilterTest, DoesNotPostponeThePrefixToWhichAGroupHasMovedDuringTheRestart) {
+  add_working_group(kGroup + 1, kTopLevel, {.network_id = 9, .grant = 1});
+  Membership& group =
+      add_working_group(kGroup, kTopLevel - 1, {.parent = kGroup + 1, .position = 1, .grant = 2});
+  group.is_founded_here = false;
+  GroupView view = group.view;
+  ++view.version.second;
+  view.holder.add_binding({.parent = kGroup + 1,
+                           .position = 3,
+                           .grant = 3,
+                           .state = BindingState::kAnnounced,
+                           .deadline = context.now + 100s});
+  groups.accept_view(view, 0);
+  groups.poll();
+  filter.poll();
+  EXPECT_TRUE(filter.is_postponed({.prefix = group_prefix.to_ipv6()}, 0));
+  EXPECT_FALSE(filter.is_postponed({.prefix = network_prefix.get_child(3).to_ipv6()}, 0));
+}
+
 TEST_F(RestartFilterTest, PostponesTheRouteOfAPeerUntilTheirGroupIsReady) {
   groups.attach_group(kGroup, kTopLevel - 1);
   groups.set_summary(neighbor, {{{kGroup, kTopLevel - 1, 1}}});
