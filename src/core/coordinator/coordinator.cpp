@@ -92,8 +92,8 @@ bool Coordinator::has_external_inputs() const {
   return !mover_.is_idle() || table_.holder.bindings.size() != 1 || !planner_.is_idle() ||
          !allocator_.list_unserved_joiners().empty() || coalescer_.is_surveying() ||
          split_detector_.get_counts().lost > 0 || split_detector_.is_undecided() || table_.rank_limit != 0 ||
-         (group_.level > 1 && replica_.get_voters().size() == 1 && is_filling()) ||
-         !redirected_requests_.empty() || !services_.groups.get_ancestry(group_.id).is_complete() ||
+         (group_.level > 1 && is_filling()) || !redirected_requests_.empty() ||
+         !services_.groups.get_ancestry(group_.id).is_complete() ||
          std::ranges::any_of(services_.groups.list_ancestors(group_), is_moving);
 }
 
