@@ -345,6 +345,7 @@ void Directory::replace_key(const LocatorRecord& clone_record) {
 }
 
 void Directory::set_key(const NodeKey& key) {
+  endpoint_.former_id = get_id();
   endpoint_.signer.set_key(key);
   endpoint_.keys.clear();
   announcer_.cancel_notice();

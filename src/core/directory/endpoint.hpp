@@ -32,6 +32,8 @@ struct DirectoryEndpoint {
   std::vector<StableId> relocated_ids;
   /// Until this time, answers have DirectMessage::is_tentative set.
   Instant tentative_end{};
+  /// See Query::former_requester.
+  StableId former_id = 0;
 
   void send_datagram(const Ipv6Address& locator, const DirectMessage& message,
                      Transport transport = Transport::kDatagram) {

@@ -31,6 +31,8 @@ struct Query {
   std::uint8_t interval_factor = 0;
   /// In a confirmation: PairwiseKeys::tag_query, with which it serves both ends.
   std::optional<Tag> tag;
+  /// The address that this incarnation had before it replaced its key, or 0. Omitted with a pairwise key.
+  StableId former_requester = 0;
 
   [[nodiscard]] bool is_valid() const {
     return nonce != 0 && (target | requester) >> 56 == 0 && is_locator_address(requester_locator);
@@ -42,7 +44,7 @@ struct Query {
   }
   VENTO_FIELDS(target, nonce, attempt, requester, requester_incarnation, requester_locator, timestamp,
                has_crossed_slow_link, is_confirmation, requester_key, has_pairwise_key, has_ticket, ticket,
-               interval_factor, tag)
+               interval_factor, tag, former_requester)
 };
 
 /// Carries a query down the hierarchy to the replicas of its target.

@@ -194,18 +194,22 @@ std::optional<Query> Resolver::record_requester(Entry& entry, const Query& query
 // A clone that has yielded queries its correspondents under its new key until they answer, whereas its record
 // of the original is a single datagram.
 void Resolver::observe_key_change(const Query& query) {
+  handle_key_change(query.former_requester, query.requester_incarnation);
   for (auto& [incarnation, id] : possible_clones_) {
-    if (incarnation != query.requester_incarnation || id == query.requester) continue;
-    const auto found = entries_.find(id);
-    if (found != entries_.end()) {
-      Entry& entry = found->second;
-      if (entry.lookup && entry.lookup->successor &&
-          entry.lookup->successor->record.incarnation == incarnation)
-        entry.lookup->successor.reset();
-      if (entry.incarnation == incarnation) confirm_locator(id);
-    }
-    incarnation = 0;
+    if (incarnation == query.requester_incarnation && id != query.requester)
+      handle_key_change(id, std::exchange(incarnation, 0));
   }
+}
+
+void Resolver::handle_key_change(StableId former_id, Incarnation incarnation) {
+  const auto found = entries_.find(former_id);
+  if (found == entries_.end()) return;
+  Entry& entry = found->second;
+  if (entry.lookup && entry.lookup->successor && entry.lookup->successor->record.incarnation == incarnation)
+    entry.lookup->successor.reset();
+  if (entry.incarnation != incarnation) return;
+  handle_yield(entry);
+  confirm_locator(former_id);
 }
 
 void Resolver::handle_query(const Query& query) {
@@ -353,6 +357,7 @@ Query Resolver::make_query(StableId id, const Entry& entry, std::uint8_t attempt
   }
   query.requester_key = endpoint_.signer.get_record().public_key;
   query.ticket = ticket;
+  if (!query.has_pairwise_key) query.former_requester = endpoint_.former_id;
   return query;
 }
 

@@ -272,6 +272,8 @@ class Resolver {
   void handle_yield(Entry& entry);
   void answer_query(const Query& query);
   void observe_key_change(const Query& query);
+  /// Stops using `incarnation` for `former_id`, whose key it has replaced.
+  void handle_key_change(StableId former_id, Incarnation incarnation);
   void send_acknowledgment(const LocatorRecord& record, Transport transport);
   void accept_record(StableId id, Entry& entry, const LocatorRecord& record);
   void set_locator(Entry& entry, const Ipv6Address& locator);

@@ -803,6 +803,17 @@ TEST_F(SuccessionTest, QueryUnderANewKeyShowsThatACloneHasYielded) {
   EXPECT_TRUE(client.poll(1s).routes.empty());
 }
 
+TEST_F(ResolverTest, SenderThatKnowsOnlyTheCloneSearchesAfterItsQueryUnderANewKey) {
+  client.resolver.handle_answer(client.request_answer(server));
+  client.endpoint.searches.clear();
+  server.endpoint.former_id = server.id;
+  server.endpoint.signer.set_key({3});
+  server.request_answer(client);
+  client.resolver.handle_query(server.endpoint.searches.back());
+  client.count_datagrams(2 * kLookupRetryInterval);
+  EXPECT_GT(std::ranges::count(client.endpoint.searches, server.id, &Query::target), 0);
+}
+
 TEST_F(ResolverTest, MoveReachesARequesterWhoseCloneHasTheEntry) {
   const TestNode clone(1, 9);
   server.resolver.handle_query(clone.endpoint.make_query(server.id, 1, 0));
