@@ -562,6 +562,20 @@ void Host::handle_activation() {
   if (is_executing()) deliver_input([] {});
 }
 
+// Like ventod, the node is in the groups of an expired locator as a connectivity identity until its daemon
+// has seen the end of the lease.
+void Host::expire_locators() {
+  std::vector<std::vector<GroupId>> identities = recorded_identities_;
+  for (const Locator& locator : activation_queue_.get_locators()) {
+    if (is_executing() && locator.deadline <= get_local_time() && locator.group_ids.front() != 0)
+      identities.emplace_back(locator.group_ids.begin(), locator.group_ids.end());
+  }
+  if (std::exchange(recorded_identities_, identities) != identities)
+    recorder_.record_entry(IdentitiesEntry{index_, std::move(identities)});
+  kernel_.expire_locators(get_local_time());
+  schedule_expiry();
+}
+
 void Host::schedule_expiry() {
   const Duration expiry = clock_.to_simulated(kernel_.get_next_expiry());
   expiry_timer_.set_deadline(expiry == Duration::max() ? expiry : expiry + expiry_delay_);

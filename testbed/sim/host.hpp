@@ -96,6 +96,7 @@ class Host final : public NetworkListener {
   void record_identities();
   void activate_locators();
   void handle_activation();
+  void expire_locators();
   void schedule_expiry();
   void report_user_traffic();
   void report_station_rates();
@@ -169,10 +170,7 @@ class Host final : public NetworkListener {
   Timer station_timer_{scheduler_, [this] { report_station_rates(); }};
   Timer suspicion_timer_{scheduler_, [this] { inject_false_suspicion(); }};
   Timer activation_timer_{scheduler_, [this] { handle_activation(); }};
-  Timer expiry_timer_{scheduler_, [this] {
-                        kernel_.expire_locators(get_local_time());
-                        schedule_expiry();
-                      }};
+  Timer expiry_timer_{scheduler_, [this] { expire_locators(); }};
 };
 
 }  // namespace vento::sim
