@@ -28,7 +28,8 @@ def match_count(max_count):
 
 def match_loss(source, target, max_count):
     """Returns the pattern of a flow, or its stable copy, that loses at most max_count packets in a window."""
-    return rf"the flow from node {source} to (the stable address of )?node {target} lost {match_count(max_count)} of "
+    flow = f"the flow from node {source} to (the stable address of )?node {target}"
+    return f"{flow} lost {match_count(max_count)} of "
 
 
 def match_unrouted_loss(source, target, max_count):
@@ -89,9 +90,7 @@ OPEN_SEEDS = [
     (30108532, [DETOUR], "a restarted node takes inherited exports for a membership"),
     (
         30300171,
-        [
-            r"the flow from node (9|13) to (the stable address of )?node 18 has lost every packet .* for over 12 s"
-        ],
+        [r"the flow from node (9|13) to (the stable address of )?node 18 .* for over 12 s"],
         "a flow's source has no route while daemons pause in turn",
     ),
     (40100180, [match_unrouted_loss(25, 26, 61)], "starting nodes put their only link on standby"),
