@@ -178,6 +178,8 @@ void Liveness::record_progress(Instant now, Instant oldest_sent_at, std::uint64_
 }
 
 bool Liveness::uses_bursts(Instant now) const {
+  // The queue of a segment delays the probes of all its pairs, and their bursts would fill it.
+  if (policy_.transit_link_count > 1 && policy_.queue_delay > kBurstProbeInterval * 5 / 2) return false;
   return is_urgent(now) && !may_be_leaf_link() && !is_on_standby_ &&
          get_link_interval() <= kBusyProbeInterval && capacity_interval_ <= kFastProbeInterval &&
          quality_.get_queue_margin() == 0s;

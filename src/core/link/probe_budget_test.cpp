@@ -98,6 +98,17 @@ TEST_P(SharedRadioTest, OnlyTheCutLinkIsLateWithin100Milliseconds) {
   EXPECT_EQ(network.right.link->get_counters().late_link_count, 0U);
 }
 
+TEST_P(SharedRadioTest, AGrowingQueueStartsNoBursts) {
+  const auto run_with_queue = [&](Duration delay) {
+    for (Host& host : network.hosts) host.queue_empty_at = std::max(host.queue_empty_at, network.now + delay);
+    network.run_busy_for(1ms);
+  };
+  for (Duration delay{}; delay < 10ms; delay += 10us) run_with_queue(delay);
+  run_with_queue(150ms);
+  network.run_busy_for(200ms);
+  for (const Host& host : network.hosts) EXPECT_EQ(host.link->get_counters().late_link_count, 0U);
+}
+
 TEST_P(SharedRadioTest, TheOnlyUplinkOfAHubGetsNoRapidProbes) {
   network.can_hear = [&](const Host& sender, const Host& receiver) {
     return &sender == &network.left || &receiver == &network.left;
