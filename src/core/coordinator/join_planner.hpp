@@ -12,9 +12,6 @@ namespace vento {
 
 class PlannerHost : public SiblingHost {
  public:
-  /// Advances the first placement of the holder of `order`. Without a destination, it only returns the
-  /// progress.
-  virtual SiblingProgress place_group(const MoveOrder& order) = 0;
   /// Gives `root` a parent. Returns false unless this node coordinates it.
   virtual bool add_parent_level(GroupId root) = 0;
   /// Returns whether this node coordinates `group`, and its crash would end the committee.

@@ -39,6 +39,7 @@ void BorderWatch::poll() {
   const std::size_t working_level_count = ancestry.groups.size();
   if (std::exchange(working_level_count_, working_level_count) > working_level_count) failure_timer_.reset();
   failure_timer_.update(context_, has_binding && !ancestry.is_complete());
+  update_link_levels(ancestry);
   // A network founded in a repair grows as a booting one does.
   const bool is_uniting = context_.now < uniting_end_;
   if (ancestry.is_complete() && std::exchange(network_id_, ancestry.network.id) != ancestry.network.id) {
@@ -77,9 +78,13 @@ void BorderWatch::poll() {
                           groups_.list_ancestors(*ancestry.failed_group).back()->view.node_count >
                               context_.get_capacity(1) + 2 * kSmallNetworkSize;
     // A link that has just returned may end the failure.
-    if (is_large && !nearby && !is_expiring && is_in_small_part(ancestry) &&
+    if (is_large && !nearby && !is_expiring &&
         context_.has_reached(groups_.get_new_neighbor_time() + kMinRepairHoldTime)) {
-      unite_part(ancestry, *target);
+      if (is_in_small_part(ancestry)) {
+        unite_part(ancestry, *target);
+      } else {
+        replace_groups(ancestry, *target);
+      }
       return;
     }
     if (is_large || (nearby && nearby->summary->network > ancestry.network)) {
@@ -101,11 +106,52 @@ void BorderWatch::poll() {
     order_move(ancestry, *target, is_slow);
 }
 
+std::vector<const Membership*> BorderWatch::list_own_groups(const Ancestry& ancestry) const {
+  return groups_.list_ancestors(ancestry.groups.empty() ? *ancestry.failed_group : *ancestry.groups.front());
+}
+
+// A neighbor that is repaired first leaves the groups that it shared with this node.
+void BorderWatch::update_link_levels(const Ancestry& ancestry) {
+  if (ancestry.is_complete()) {
+    link_levels_.clear();
+    replacements_.forget_groups();
+  }
+  if (ancestry.failed_group == nullptr || !ancestry.failed_group->is_failed() || !link_levels_.empty()) return;
+  const std::vector<const Membership*> own_groups = list_own_groups(ancestry);
+  for (const auto& [neighbor, summary] : groups_.get_summaries()) {
+    const auto shared = std::ranges::find_if(own_groups, [&summary = summary](const Membership* group) {
+      return summary.find_membership(group->id) != nullptr;
+    });
+    if (shared != own_groups.end()) link_levels_[links_.get_neighbor(neighbor).incarnation] = (*shared)->level;
+  }
+}
+
+void BorderWatch::replace_groups(const Ancestry& ancestry, const JoinTarget& target) {
+  const std::vector<const Membership*> own_groups = list_own_groups(ancestry);
+  const auto link = link_levels_.find(target.neighbor);
+  const int top_level = (link != link_levels_.end() ? link->second : own_groups.back()->level) - 1;
+  const Membership* block = select_block(ancestry, target);
+  const int level = block != nullptr ? block->level : 0;
+  if (ancestry.is_moving()) return;
+  if (top_level <= level) {
+    order_move(ancestry, target, true);
+    return;
+  }
+  // A group on this side of the link that still has a slot absorbs the failed ones below it.
+  const bool is_absorbed = std::ranges::any_of(own_groups, [&](const Membership* group) {
+    return group->level == top_level && !group->is_failed() && groups_.get_ancestry(group->id).is_complete();
+  });
+  const MembershipSummary* parent = find_preferred_group(*target.summary, top_level + 1);
+  if (is_absorbed || parent == nullptr || parent->level < top_level) return;
+  const GroupId destination = replacements_.place_groups(parent->id, {target.neighbor}, top_level, level + 1);
+  if (destination != 0 && (block != nullptr || mover_.is_idle()) && retry_timer_.take_attempt(context_))
+    send_move_order(block, target, destination, {});
+}
+
 // The views of a failed group have the counts from before the failure, but its routes are current.
 bool BorderWatch::is_in_small_part(const Ancestry& ancestry) const {
   std::uint64_t max_node_count = 1;
-  for (const Membership* group :
-       groups_.list_ancestors(ancestry.groups.empty() ? *ancestry.failed_group : *ancestry.groups.front())) {
+  for (const Membership* group : list_own_groups(ancestry)) {
     const std::size_t child_count = group->routes.list_routes(DestinationKind::kChild).size();
     if (!group->is_ready || child_count == 0 || (!group->is_failed() && !contains(ancestry.groups, group)))
       return false;
@@ -172,13 +218,14 @@ void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target,
                          kGrantPinTime);
   }
   if (block == nullptr) groups_.attach_offered_groups(*destination);
+  send_move_order(block, target, destination->id, {target.neighbor});
+}
+
+void BorderWatch::send_move_order(const Membership* block, const JoinTarget& target, GroupId destination,
+                                  Path path) {
   const std::optional<NeighborId> neighbor = relay_.find_neighbor(target.neighbor);
-  send_order(relay_, {}, level,
-             {MoveReason::kMerge,
-              holder,
-              0,
-              destination->id,
-              {target.neighbor},
+  send_order(relay_, {}, block != nullptr ? block->level : 0,
+             {MoveReason::kMerge, block != nullptr ? block->id : context_.self, 0, destination, std::move(path),
               target.summary->network,
               make_link_name(daemon_.node_id, neighbor ? links_.get_neighbor(*neighbor).node_id : 0)});
 }

@@ -8,19 +8,21 @@
 
 #include "migration/join_target.hpp"
 #include "migration/mover.hpp"
+#include "placement/replacement_groups.hpp"
 
 namespace vento {
 
 class BorderWatch {
  public:
   /// `mover` is the node's own.
-  BorderWatch(const Services& services, const LinkLayer& links, const Mover& mover)
+  BorderWatch(const Services& services, const LinkLayer& links, const Mover& mover, SiblingHost& host)
       : context_(services.context),
         daemon_(services.daemon),
         groups_(services.groups),
         relay_(services.relay),
         links_(links),
-        mover_(mover) {}
+        mover_(mover),
+        replacements_(services, host) {}
 
   void poll();
   /// Returns whether the node has to found a network, in which a cut-off part then crosses a slow link.
@@ -36,6 +38,12 @@ class BorderWatch {
   /// Returns null if the node has to move alone.
   [[nodiscard]] const Membership* select_block(const Ancestry& ancestry, const JoinTarget& target) const;
   void order_move(const Ancestry& ancestry, const JoinTarget& target, bool is_slow);
+  void update_link_levels(const Ancestry& ancestry);
+  /// Returns the working groups of `ancestry` and all groups above them, lowest first.
+  [[nodiscard]] std::vector<const Membership*> list_own_groups(const Ancestry& ancestry) const;
+  /// Repairs a large part through the slow link to `target`, which enters no group below its former level.
+  void replace_groups(const Ancestry& ancestry, const JoinTarget& target);
+  void send_move_order(const Membership* block, const JoinTarget& target, GroupId destination, Path path);
 
   Context& context_;
   const DaemonState& daemon_;
@@ -43,6 +51,9 @@ class BorderWatch {
   Relay& relay_;
   const LinkLayer& links_;
   const Mover& mover_;
+  ReplacementGroups replacements_;
+  /// During a failure: the level of the lowest group that each neighbor shared with this node at its start.
+  std::map<Incarnation, int> link_levels_;
   ConditionTimer failure_timer_;
   std::size_t working_level_count_ = 0;
   /// For how long this node has had a locator, and a neighbor outside its network.

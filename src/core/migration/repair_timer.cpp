@@ -47,9 +47,19 @@ bool RepairTimer::poll() {
   // A working network absorbs the failed groups hop by hop. Each further one would have to merge with it.
   // Nodes outnumber the admissions of the mesh, so they also wait for the networks that groups found.
   if (can_wait && groups_.has_route_to_working_network() && !groups_.is_address_expiring(holder_.id) &&
-      !context_.has_reached(founding_time_ + (holder_.level == 0 ? 2 : 1) * kAbsorptionTimeout))
+      !context_.has_reached(founding_time_ + get_absorption_timeout(ancestry.failed_group)))
     return false;
   return start_founding();
+}
+
+// The absorption has to cross the highest failed group.
+Duration RepairTimer::get_absorption_timeout(const Membership* parent) const {
+  int level_count = holder_.level == 0 ? 2 : 1;
+  if (parent == nullptr) return level_count * kAbsorptionTimeout;
+  for (const Membership* ancestor : groups_.list_ancestors(*parent)) {
+    if (ancestor->is_failed()) level_count = std::max(level_count, ancestor->level - holder_.level);
+  }
+  return level_count * kAbsorptionTimeout;
 }
 
 // Upper levels act earlier, so that whole groups move. A node acts last, but even if no failure has been

@@ -27,6 +27,7 @@ class RepairTimer {
   [[nodiscard]] bool is_request_overdue(const Membership* parent) const;
   /// Returns whether the child of `ancestry.failed_group` above the holder should have begun to move by now.
   [[nodiscard]] bool is_ancestor_stalled(const Ancestry& ancestry) const;
+  [[nodiscard]] Duration get_absorption_timeout(const Membership* parent) const;
   /// Restarts the timers and returns true.
   bool start_founding();
   [[nodiscard]] Duration get_rank_delay(const Membership* parent) const;

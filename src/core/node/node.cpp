@@ -239,7 +239,7 @@ class Node::Components final : public LinkListener {
   RepairTimer repair_timer{services, holder, mover};
   DetourDetector detour_detector{services};
   SplitReporter split_reporter{services, daemon};
-  BorderWatch border_watch{services, links, mover};
+  BorderWatch border_watch{services, links, mover, committees};
   Retirement retirement{services, [this](GroupId group) { return committees.is_committee_member(group); }};
   std::optional<RestartHint> stored_hint;
   Bootstrap bootstrap;

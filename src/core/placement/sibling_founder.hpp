@@ -13,6 +13,9 @@ class SiblingHost {
   virtual GroupId found_sibling(int level) = 0;
   /// Advances the placement of `sibling` in the parent of `group`, founding that parent if there is none.
   virtual SiblingProgress place_sibling(GroupId sibling, GroupId group, GroupPurpose purpose) = 0;
+  /// Advances the first placement of the holder of `order`. Without a destination, it only returns the
+  /// progress.
+  virtual SiblingProgress place_group(const MoveOrder& order) = 0;
   /// Returns null unless this node coordinates `group`.
   virtual SlotAllocator* find_allocator(GroupId group) = 0;
 };
