@@ -48,6 +48,7 @@ Coordinator::Coordinator(const Services& services, CoordinatorHost& host, Commit
       voter_manager_(context_, services.groups, member, [this](GroupId id) { return list_children(id); }),
       publisher_(context_, services.groups, group, term_) {
   table_.holder.merge_deadlines(group.view.holder);
+  if (group.view.is_unconfirmed) mover_.mark_unconfirmed();
   services.groups.record_lease_duration(std::chrono::seconds(table_.longest_lease_seconds));
 }
 
@@ -279,6 +280,7 @@ GroupView Coordinator::build_view() const {
                  .was_refused = mover_.was_refused_within(2 * kMoveTimeout),
                  .rank_limit = committed_table_.rank_limit};
   view.is_switching = mover_.is_switching() && view.holder.find_binding(BindingState::kDraining) != nullptr;
+  view.is_unconfirmed = mover_.is_unconfirmed();
   if (view.holder.is_root()) view.full_levels = allocator_.get_full_levels();
   view.holder.merge_deadlines(table_.holder);
   return view;

@@ -13,7 +13,7 @@ bool ViewPublisher::offer_view(GroupView view) {
     return true;
   const auto get_flags = [&](const GroupView& other) {
     return std::tuple(other.is_sparse, other.was_refused, other.is_closed, other.full_levels,
-                      other.free_slot_count == 0, other.rank_limit, other.is_switching);
+                      other.free_slot_count == 0, other.rank_limit, other.is_switching, other.is_unconfirmed);
   };
   const bool is_urgent = last.version.first < term_ || view.holder != last.holder ||
                          get_flags(view) != get_flags(last) ||

@@ -109,6 +109,8 @@ struct GroupView {
   /// Some members may not have the locator of the active binding yet. When this ends, each translates the
   /// locators of the others, and a further Switch wave waits for that.
   bool is_switching = false;
+  /// The group has recently skipped Confirm, so the route to it may still be spreading.
+  bool is_unconfirmed = false;
 
   /// Returns whether `other` has the same bindings and deadlines, and the same consequences for a member that
   /// neither coordinates a group nor borders another network.
@@ -119,7 +121,7 @@ struct GroupView {
 
   VENTO_FIELDS(id, version.first, version.second, holder, node_count, free_slot_count, is_sparse,
                kReservedField, is_closed, lease_duration, full_levels, was_refused, kReservedField,
-               rank_limit, is_switching)
+               rank_limit, is_switching, is_unconfirmed)
 };
 
 struct MembershipSummary {

@@ -15,8 +15,15 @@ constexpr NetworkRank kLesserNetwork{1, kNetwork - 1};
 constexpr NetworkRank kGreaterNetwork{6, kNetwork - 1};
 
 /// The only node of kGroup, the root of kNetwork. As its coordinator, it receives its own orders.
-class BorderWatchTest : public testing::Test, public TestLayers {
+class BorderWatchTest : public testing::Test, public TestLayers, public SiblingHost {
  public:
+  GroupId found_sibling(int /*level*/) override { return 0; }
+  SiblingProgress place_sibling(GroupId /*sibling*/, GroupId /*group*/, GroupPurpose /*purpose*/) override {
+    return SiblingProgress::kFailed;
+  }
+  SiblingProgress place_group(const MoveOrder& /*order*/) override { return SiblingProgress::kFailed; }
+  SlotAllocator* find_allocator(GroupId /*group*/) override { return nullptr; }
+
   BorderWatchTest() {
     groups.get_own_state().add_binding({.parent = kGroup, .grant = 2, .deadline = context.now + kLease});
     collect_messages(orders);
@@ -44,7 +51,7 @@ class BorderWatchTest : public testing::Test, public TestLayers {
 
   Membership& group = add_working_group(kGroup, 1, {.network_id = kNetwork, .grant = 1});
   Mover mover{services, {context.self, 0, groups.get_own_state()}};
-  BorderWatch watch{services, links, mover};
+  BorderWatch watch{services, links, mover, *this};
   std::vector<MoveOrder> orders;
 };
 

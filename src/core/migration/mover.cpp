@@ -190,6 +190,7 @@ void Mover::accept_grant(const SlotReply& reply, bool had_refusal) {
       (holder_.level == 0
            ? !is_late_join && (is_first || (groups_.is_waiting_for_hub() && groups_.is_alone()))
            : order_.purpose == GroupPurpose::kUnroutedJoiners);
+  if (skips_confirmation_ && holder_.level > 0) mark_unconfirmed();
   order_.destination = request.group;
   unrouted_grant_ = reply.is_position_unrouted ? reply.grant : 0;
   // The holder of a split repair has no network.
@@ -270,7 +271,7 @@ void Mover::poll_announcement() {
   // A node that has lost its inherited locators meanwhile joins as one that had none.
   const bool is_first = skips_confirmation && holder_.level == 0 &&
                         holder_.state.find_binding(BindingState::kActive) == nullptr;
-  if (state_ == State::kConfirm && (skips_confirmation || run_wave(binding->parent, binding->parent)))
+  if (state_ == State::kConfirm && (skips_confirmation || (ancestor_confirmation_.poll(binding->parent) && run_wave(binding->parent, binding->parent))))
     enter_state(State::kNotify);
   const bool can_switch = state_ == State::kNotify && !has_failed &&
                           ((is_notified && (can_prefer(destination) || context_.has_reached(deadline_))) ||
@@ -460,6 +461,7 @@ void Mover::enter_state(State state) {
     grant_time_ = context_.now;
     failure_timer_.reset();
     notifier_.reset();
+    ancestor_confirmation_.reset();
   }
   if (state == State::kSwitch) {
     drain_state_ = DrainState::kNone;

@@ -15,6 +15,7 @@
 // table.
 #pragma once
 
+#include "migration/ancestor_confirmation.hpp"
 #include "migration/drain_guard.hpp"
 #include "migration/slot_acquirer.hpp"
 
@@ -32,6 +33,7 @@ class Mover {
         acquirer_(services),
         holder_(holder),
         notifier_(services),
+        ancestor_confirmation_(services),
         drain_guard_(services, holder) {}
 
   /// Keeps `order` briefly, and executes it if it still applies when the holder is free.
@@ -62,6 +64,9 @@ class Mover {
   [[nodiscard]] State get_state() const { return state_; }
   /// See GroupView::is_switching.
   [[nodiscard]] bool is_switching() const { return drain_guard_.is_switching(); }
+  /// See GroupView::is_unconfirmed. It lasts as long as Confirm could have.
+  [[nodiscard]] bool is_unconfirmed() const { return !context_.has_reached(unconfirmed_end_); }
+  void mark_unconfirmed() { unconfirmed_end_ = context_.now + kMoveTimeout; }
   [[nodiscard]] GroupId get_destination() const { return order_.destination; }
   [[nodiscard]] std::string_view get_step_name() const;
   [[nodiscard]] MoveReason get_reason() const { return order_.reason; }
@@ -123,6 +128,7 @@ class Mover {
   SlotAcquirer acquirer_;
   Holder holder_;
   NetworkNotifier notifier_;
+  AncestorConfirmation ancestor_confirmation_;
   DrainGuard drain_guard_;
   State state_ = State::kIdle;
   MoveOrder order_;
@@ -146,6 +152,7 @@ class Mover {
   /// The holder is alone and waits for its hub. No packet reaches its old locator, so it joins as a new node.
   /// Or see GroupPurpose::kUnroutedJoiners.
   bool skips_confirmation_ = false;
+  Instant unconfirmed_end_ = Instant::min();
   DrainState drain_state_ = DrainState::kNone;
   Instant drain_start_{};
   Duration drain_time_{};

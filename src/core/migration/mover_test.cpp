@@ -96,6 +96,25 @@ TEST_F(MoverTest, ARepeatedMergeOrderReplacesTheFailedPathOfTheRequest) {
   EXPECT_EQ(requests[0].operation, Operation::kJoin);
 }
 
+TEST_F(MoverTest, ConfirmsADestinationThatHasSkippedConfirmInItsParent) {
+  groups.set_summary(neighbor, {{{kDestination, 1, 1}, {kRoot, 2, 2}}});
+  destination.view.is_unconfirmed = true;
+  order_move();
+  answer_request(Result::kGranted);
+  for (const GroupId expected_group : {kRoot, kDestination}) {
+    EXPECT_EQ(get_parent(kActive), kSource);
+    const WaveRequest request = services.waves.take_batch(neighbor).requests.at(0);
+    EXPECT_EQ(request.group, expected_group);
+    EXPECT_EQ(request.holder, expected_group == kRoot ? kDestination : context.self);
+    advance_time(kRetryInterval);
+    EXPECT_EQ(get_parent(kActive), kSource);
+    services.waves.handle_batch(neighbor, {.results = {{request.id}}});
+    context.request_pass();
+    advance_time({});
+  }
+  EXPECT_EQ(get_parent(kActive), kDestination);
+}
+
 TEST_F(MoverTest, BindsToTheGroupThatGrantedTheSlot) {
   mover.handle_order({MoveReason::kDivision, context.self, kSource, kRoot}, {});
   advance_time({});

@@ -20,6 +20,7 @@ class DivisionTest : public testing::Test, public TestLayers, public SiblingHost
   SiblingProgress place_sibling(GroupId /*sibling*/, GroupId /*group*/, GroupPurpose /*purpose*/) override {
     return placement;
   }
+  SiblingProgress place_group(const MoveOrder& /*order*/) override { return SiblingProgress::kFailed; }
   SlotAllocator* find_allocator(GroupId /*group*/) override { return &sibling_allocator; }
 
   /// Exchanges one request and its reply, and returns the progress of `polled_division`.
