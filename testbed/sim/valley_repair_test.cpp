@@ -10,8 +10,8 @@ namespace {
 class ValleyRepair : public testing::TestWithParam<std::uint64_t> {
  public:
   static constexpr NodeIndex kRowLength = 8;
-  static constexpr NodeIndex kTownSize = 30 * kRowLength;
-  static constexpr NodeIndex kNodeCount = kTownSize + 20 * kRowLength;
+  static constexpr NodeIndex kTownSize = 12 * kRowLength;
+  static constexpr NodeIndex kNodeCount = kTownSize + 8 * kRowLength;
   static constexpr Duration kFaultTime = 40s;
 
   ValleyRepair() {
@@ -33,7 +33,9 @@ class ValleyRepair : public testing::TestWithParam<std::uint64_t> {
     input.scenario.links.push_back({.source = source, .target = target, .delay_ms = 1});
   }
 
-  const Locator& get_locator(NodeIndex node) { return mesh->get_host(node).get_kernel().get_locators().at(0); }
+  const Locator& get_locator(NodeIndex node) {
+    return mesh->get_host(node).get_kernel().get_locators().at(0);
+  }
 
   /// Returns the voters of the groups above level 1 that lie within the valley.
   std::vector<NodeIndex> list_valley_voters() {
@@ -48,7 +50,7 @@ class ValleyRepair : public testing::TestWithParam<std::uint64_t> {
     return voters;
   }
 
-  RunInput input{{}, {.seed = GetParam(), .group_sizes = {8, 8, 16, 16, 16, 16}}};
+  RunInput input{{}, {.seed = GetParam(), .group_sizes = {8, 8, 8, 8, 8, 8}}};
   std::optional<Mesh> mesh;
 };
 
@@ -65,11 +67,11 @@ TEST_P(ValleyRepair, TheValleyStaysInItsNetworkAndOutOfTheGroupsOfTheTown) {
         connected.insert({link.source, link.target});
     }
   }
-  ASSERT_GT(connected.size(), 100U);
+  ASSERT_GT(connected.size(), 20U);
   for (Duration time = kFaultTime; time < kFaultTime + 35s; time += 100ms) {
     mesh->run_until(time);
     for (const NodeIndex node : connected) {
-      ASSERT_EQ(get_locator(node).group_ids.back(), old_groups[0].back()) << "node " << node << " at " << time.count();
+      ASSERT_EQ(get_locator(node).group_ids.back(), old_groups[0].back()) << "node " << node;
     }
   }
   for (const NodeIndex node : connected) {

@@ -10,7 +10,8 @@ namespace vento {
 
 class AncestorConfirmation {
  public:
-  explicit AncestorConfirmation(const Services& services) : groups_(services.groups), waves_(services.waves) {}
+  explicit AncestorConfirmation(const Services& services)
+      : groups_(services.groups), waves_(services.waves) {}
 
   /// Returns whether a wave since the last reset has confirmed each group from `destination` upwards that has
   /// GroupView::is_unconfirmed.

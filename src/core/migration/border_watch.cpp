@@ -7,11 +7,6 @@ namespace {
 /// kilobytes.
 constexpr std::uint32_t kMinSlowLinkBlockSize = 4;
 
-/// The nodes of a small part are all running, and enter its new network within a few round trips.
-constexpr Duration kPartGrowthTimeout = 300ms;
-/// Three level-1 groups of the default size.
-constexpr std::uint64_t kMaxSmallPartSize = 192;
-
 /// Returns the neighbor's own group of `level`, or its root if that is lower.
 const MembershipSummary* find_preferred_group(const NodeSummary& neighbor, int level) {
   const MembershipSummary* found = nullptr;
@@ -40,16 +35,12 @@ void BorderWatch::poll() {
   if (std::exchange(working_level_count_, working_level_count) > working_level_count) failure_timer_.reset();
   failure_timer_.update(context_, has_binding && !ancestry.is_complete());
   update_link_levels(ancestry);
-  // A network founded in a repair grows as a booting one does.
-  const bool is_uniting = context_.now < uniting_end_;
-  if (ancestry.is_complete() && std::exchange(network_id_, ancestry.network.id) != ancestry.network.id) {
+  if (ancestry.is_complete() && std::exchange(network_id_, ancestry.network.id) != ancestry.network.id)
     largest_node_count_ = 0;
-    if (is_uniting) growth_end_ = context_.now + kPartGrowthTimeout;
-  }
   if (ancestry.network.node_count > largest_node_count_ &&
       (largest_node_count_ == 0 || context_.now < growth_end_)) {
     largest_node_count_ = ancestry.network.node_count;
-    growth_end_ = context_.now + (is_uniting ? kPartGrowthTimeout : kGrowthTimeout);
+    growth_end_ = context_.now + kGrowthTimeout;
   }
   publish_unmerged_network();
   const bool is_expiring = ancestry.failed_group != nullptr && ancestry.failed_group->is_ready &&
@@ -80,11 +71,7 @@ void BorderWatch::poll() {
     // A link that has just returned may end the failure.
     if (is_large && !nearby && !is_expiring &&
         context_.has_reached(groups_.get_new_neighbor_time() + kMinRepairHoldTime)) {
-      if (is_in_small_part(ancestry)) {
-        unite_part(ancestry, *target);
-      } else {
-        replace_groups(ancestry, *target);
-      }
+      replace_groups(ancestry, *target);
       return;
     }
     if (is_large || (nearby && nearby->summary->network > ancestry.network)) {
@@ -116,20 +103,31 @@ void BorderWatch::update_link_levels(const Ancestry& ancestry) {
     link_levels_.clear();
     replacements_.forget_groups();
   }
-  if (ancestry.failed_group == nullptr || !ancestry.failed_group->is_failed() || !link_levels_.empty()) return;
+  if (ancestry.failed_group == nullptr || !ancestry.failed_group->is_failed() || !link_levels_.empty())
+    return;
   const std::vector<const Membership*> own_groups = list_own_groups(ancestry);
   for (const auto& [neighbor, summary] : groups_.get_summaries()) {
     const auto shared = std::ranges::find_if(own_groups, [&summary = summary](const Membership* group) {
       return summary.find_membership(group->id) != nullptr;
     });
-    if (shared != own_groups.end()) link_levels_[links_.get_neighbor(neighbor).incarnation] = (*shared)->level;
+    if (shared != own_groups.end())
+      link_levels_[links_.get_neighbor(neighbor).incarnation] = (*shared)->level;
   }
 }
 
-void BorderWatch::replace_groups(const Ancestry& ancestry, const JoinTarget& target) {
-  const std::vector<const Membership*> own_groups = list_own_groups(ancestry);
+// The views of a failed group have the counts from before the failure, but its routes are current.
+int BorderWatch::select_replaced_level(const Ancestry& ancestry, const JoinTarget& target) const {
   const auto link = link_levels_.find(target.neighbor);
-  const int top_level = (link != link_levels_.end() ? link->second : own_groups.back()->level) - 1;
+  int level = 0;
+  for (const Membership* group : list_own_groups(ancestry)) {
+    const bool excludes_link = link == link_levels_.end() || group->level < link->second;
+    if (excludes_link && group->routes.list_routes(DestinationKind::kChild).size() > 1) level = group->level;
+  }
+  return level;
+}
+
+void BorderWatch::replace_groups(const Ancestry& ancestry, const JoinTarget& target) {
+  const int top_level = select_replaced_level(ancestry, target);
   const Membership* block = select_block(ancestry, target);
   const int level = block != nullptr ? block->level : 0;
   if (ancestry.is_moving()) return;
@@ -138,37 +136,14 @@ void BorderWatch::replace_groups(const Ancestry& ancestry, const JoinTarget& tar
     return;
   }
   // A group on this side of the link that still has a slot absorbs the failed ones below it.
-  const bool is_absorbed = std::ranges::any_of(own_groups, [&](const Membership* group) {
-    return group->level == top_level && !group->is_failed() && groups_.get_ancestry(group->id).is_complete();
+  const bool is_absorbed = std::ranges::any_of(list_own_groups(ancestry), [&](const Membership* group) {
+    return group->level <= top_level && !group->is_failed() && groups_.get_ancestry(group->id).is_complete();
   });
   const MembershipSummary* parent = find_preferred_group(*target.summary, top_level + 1);
-  if (is_absorbed || parent == nullptr || parent->level < top_level) return;
+  if (is_absorbed || parent == nullptr || !context_.has_parent_level(top_level)) return;
   const GroupId destination = replacements_.place_groups(parent->id, {target.neighbor}, top_level, level + 1);
   if (destination != 0 && (block != nullptr || mover_.is_idle()) && retry_timer_.take_attempt(context_))
     send_move_order(block, target, destination, {});
-}
-
-// The views of a failed group have the counts from before the failure, but its routes are current.
-bool BorderWatch::is_in_small_part(const Ancestry& ancestry) const {
-  std::uint64_t max_node_count = 1;
-  for (const Membership* group : list_own_groups(ancestry)) {
-    const std::size_t child_count = group->routes.list_routes(DestinationKind::kChild).size();
-    if (!group->is_ready || child_count == 0 || (!group->is_failed() && !contains(ancestry.groups, group)))
-      return false;
-    max_node_count += (child_count - 1) * context_.get_node_capacity(group->level - 1);
-  }
-  return max_node_count <= kMaxSmallPartSize;
-}
-
-// The route over the slow link would make the part wait for a network that is not going to absorb it.
-void BorderWatch::unite_part(const Ancestry& ancestry, const JoinTarget& target) {
-  if (select_block(ancestry, target) != nullptr) {
-    if (!ancestry.is_moving()) order_move(ancestry, target, true);
-  } else if (mover_.is_idle() && mover_.can_start()) {
-    needs_network_ = true;
-    uniting_end_ = context_.now + kGrowthTimeout;
-    failure_timer_.reset();
-  }
 }
 
 const Membership* BorderWatch::select_block(const Ancestry& ancestry, const JoinTarget& target) const {
@@ -225,8 +200,8 @@ void BorderWatch::send_move_order(const Membership* block, const JoinTarget& tar
                                   Path path) {
   const std::optional<NeighborId> neighbor = relay_.find_neighbor(target.neighbor);
   send_order(relay_, {}, block != nullptr ? block->level : 0,
-             {MoveReason::kMerge, block != nullptr ? block->id : context_.self, 0, destination, std::move(path),
-              target.summary->network,
+             {MoveReason::kMerge, block != nullptr ? block->id : context_.self, 0, destination,
+              std::move(path), target.summary->network,
               make_link_name(daemon_.node_id, neighbor ? links_.get_neighbor(*neighbor).node_id : 0)});
 }
 

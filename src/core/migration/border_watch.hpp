@@ -25,13 +25,8 @@ class BorderWatch {
         replacements_(services, host) {}
 
   void poll();
-  /// Returns whether the node has to found a network, in which a cut-off part then crosses a slow link.
-  bool take_founding_request() { return std::exchange(needs_network_, false); }
 
  private:
-  /// Returns whether every group above the working ones has failed, and their routes lead to few nodes.
-  [[nodiscard]] bool is_in_small_part(const Ancestry& ancestry) const;
-  void unite_part(const Ancestry& ancestry, const JoinTarget& target);
   /// Makes the nodes that route the previous network admit the new one, if it was left without a drain.
   void announce_missed_move();
   void publish_unmerged_network();
@@ -41,7 +36,9 @@ class BorderWatch {
   void update_link_levels(const Ancestry& ancestry);
   /// Returns the working groups of `ancestry` and all groups above them, lowest first.
   [[nodiscard]] std::vector<const Membership*> list_own_groups(const Ancestry& ancestry) const;
-  /// Repairs a large part through the slow link to `target`, which enters no group below its former level.
+  /// Returns the highest level at which this side of the link to `target` needs a group of its own, or 0.
+  [[nodiscard]] int select_replaced_level(const Ancestry& ancestry, const JoinTarget& target) const;
+  /// Repairs this part through the slow link to `target`, which enters no group below its former level.
   void replace_groups(const Ancestry& ancestry, const JoinTarget& target);
   void send_move_order(const Membership* block, const JoinTarget& target, GroupId destination, Path path);
 
@@ -67,9 +64,6 @@ class BorderWatch {
   /// The holder and the network of the last order, and its path to the holder's coordinator.
   std::tuple<HolderId, NetworkId, Path> last_order_;
   RetryTimer retry_timer_;
-  /// Until this time, a new network is that of unite_part.
-  Instant uniting_end_{};
-  bool needs_network_ = false;
 };
 
 }  // namespace vento

@@ -17,11 +17,17 @@ constexpr NetworkRank kGreaterNetwork{6, kNetwork - 1};
 /// The only node of kGroup, the root of kNetwork. As its coordinator, it receives its own orders.
 class BorderWatchTest : public testing::Test, public TestLayers, public SiblingHost {
  public:
-  GroupId found_sibling(int /*level*/) override { return 0; }
+  GroupId found_sibling(int level) override {
+    founded_levels.push_back(level);
+    return kAdjacentRoot + 100;
+  }
   SiblingProgress place_sibling(GroupId /*sibling*/, GroupId /*group*/, GroupPurpose /*purpose*/) override {
     return SiblingProgress::kFailed;
   }
-  SiblingProgress place_group(const MoveOrder& /*order*/) override { return SiblingProgress::kFailed; }
+  SiblingProgress place_group(const MoveOrder& order) override {
+    placement = order;
+    return SiblingProgress::kPending;
+  }
   SlotAllocator* find_allocator(GroupId /*group*/) override { return nullptr; }
 
   BorderWatchTest() {
@@ -53,6 +59,8 @@ class BorderWatchTest : public testing::Test, public TestLayers, public SiblingH
   Mover mover{services, {context.self, 0, groups.get_own_state()}};
   BorderWatch watch{services, links, mover, *this};
   std::vector<MoveOrder> orders;
+  std::vector<int> founded_levels;
+  MoveOrder placement;
 };
 
 /// The group of BorderWatchTest, in which the neighbor routes kNetwork.
@@ -171,35 +179,25 @@ TEST_F(BorderWatchTest, LeavesAClosedGroupForAnyNetworkAfterTheRejoinDelay) {
   EXPECT_EQ(orders.at(0).holder, context.self);
 }
 
-TEST_F(BorderWatchTest, OnlyASmallPartOfALargeNetworkIsUnitedBesideASlowLink) {
+TEST_F(BorderWatchTest, APartOfALargeNetworkGetsAGroupOfItsOwnBesideASlowLink) {
   network.left.conditions.delay = 30ms;
   network.run_busy_for(90s);
   network.left.conditions.delay = 500ms;
   network.run_busy_for(20s);
-  const auto set_other_member_count = [&](std::uint64_t member_count) {
-    ScopeUpdate update;
-    for (std::uint64_t position = 1; position <= 200; ++position) {
-      update.routes.push_back({.destination = {DestinationKind::kChild, position},
-                               .value = position,
-                               .is_withdrawn = position > member_count});
-    }
-    group.routes.apply_update(neighbor, update);
-  };
+  ScopeUpdate update;
+  for (std::uint64_t position = 1; position <= 10; ++position)
+    update.routes.push_back({.destination = {DestinationKind::kChild, position}, .value = position});
   group.view.is_closed = true;
   group.view.node_count = 250;
   set_adjacent_network(kGreaterNetwork);
   group.routes.set_peer(neighbor, 1);
-  set_other_member_count(10);
+  group.routes.apply_update(neighbor, update);
   advance_time(kRejoinDelay);
-  EXPECT_FALSE(watch.take_founding_request()) << "the neighbor is new";
-  set_other_member_count(200);
+  EXPECT_TRUE(founded_levels.empty()) << "the neighbor is new";
   advance_time(kMinRepairHoldTime - kRejoinDelay);
-  EXPECT_FALSE(watch.take_founding_request());
-  set_other_member_count(10);
-  advance_time({});
-  EXPECT_TRUE(watch.take_founding_request());
-  advance_time({});
-  EXPECT_FALSE(watch.take_founding_request());
+  EXPECT_EQ(founded_levels, std::vector{1});
+  EXPECT_EQ(placement.destination, kAdjacentRoot);
+  EXPECT_EQ(placement.path, Path{links.get_neighbor(neighbor).incarnation});
   EXPECT_TRUE(orders.empty());
 }
 

@@ -271,7 +271,8 @@ void Mover::poll_announcement() {
   // A node that has lost its inherited locators meanwhile joins as one that had none.
   const bool is_first = skips_confirmation && holder_.level == 0 &&
                         holder_.state.find_binding(BindingState::kActive) == nullptr;
-  if (state_ == State::kConfirm && (skips_confirmation || (ancestor_confirmation_.poll(binding->parent) && run_wave(binding->parent, binding->parent))))
+  if (state_ == State::kConfirm && (skips_confirmation || (ancestor_confirmation_.poll(binding->parent) &&
+                                                           run_wave(binding->parent, binding->parent))))
     enter_state(State::kNotify);
   const bool can_switch = state_ == State::kNotify && !has_failed &&
                           ((is_notified && (can_prefer(destination) || context_.has_reached(deadline_))) ||

@@ -167,7 +167,7 @@ class Node::Components final : public LinkListener {
     detour_detector.poll();
     split_reporter.poll();
     border_watch.poll();
-    if (border_watch.take_founding_request() || repair_timer.poll()) bootstrap.found_network();
+    if (repair_timer.poll()) bootstrap.found_network();
     mover.poll({1});
     lease_keeper.poll({1});
     // Retirement must see every membership that the bindings imply, so it runs only on a settled state.
