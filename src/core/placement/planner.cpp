@@ -68,10 +68,13 @@ bool Planner::can_found_sibling(const Ancestry& ancestry) const {
 
 bool Planner::is_join_burst(std::span<const Joiner* const> joiners, const Ancestry& ancestry) const {
   if (group_.level > 1) {
-    // The sibling of a division shows steady growth, which only a division of this group keeps compact.
-    return std::ranges::any_of(joiners, [](const Joiner* joiner) {
-      return joiner->request.purpose != GroupPurpose::kDivision || joiner->request.source != 0 ||
-             joiner->request.network.id != 0;
+    // The sibling of a division and a single moving group show steady growth, which only a division of this
+    // group keeps compact.
+    const bool has_followers = joiners.size() > 1 || allocator_.is_filling_fast() || !overflows_.is_empty();
+    return std::ranges::any_of(joiners, [&](const Joiner* joiner) {
+      const SlotRequest& request = joiner->request;
+      return request.purpose != GroupPurpose::kDivision ||
+             (has_followers && (request.source != 0 || request.network.id != 0));
     });
   }
   // More holders follow one that leaves a split group, and an adjacent group may be split too.
