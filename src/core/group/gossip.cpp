@@ -259,7 +259,7 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
   state.partial_message_count = is_flushed ? 0 : state.partial_message_count + 1;
   if (is_flushed) message.waves = waves_.take_batch(neighbor);
   if (is_flushed && message.waves.requests.empty() && message.waves.results.empty())
-    groups_.get_global_routes().collect_shortcuts(neighbor, message.updates);
+    collect_background_routes(neighbor, message.updates);
   for (const WaveRequest& request : message.waves.requests) {
     if (std::ranges::count(message.views, request.group, &GroupView::id) > 0)
       waves_.pause_stub(neighbor, request);
@@ -316,6 +316,13 @@ bool Gossip::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& upda
            return awaits_election ||
                   group->routes.collect_updates(neighbor, updates, size, group->level == 1);
          });
+}
+
+void Gossip::collect_background_routes(NeighborId neighbor, std::vector<ScopeUpdate>& updates) {
+  for (Membership* group : groups_.list_shared_groups(neighbor)) {
+    if (group->routes.collect_background_routes(neighbor, updates)) return;
+  }
+  groups_.get_global_routes().collect_background_routes(neighbor, updates);
 }
 
 // A view is followed by those of the ancestors that the neighbor is not in yet. It may be the first view

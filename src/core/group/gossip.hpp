@@ -102,6 +102,8 @@ class Gossip {
   [[nodiscard]] bool is_voter(NeighborId neighbor) const;
   /// Appends one batch of routes. Returns false if some did not fit.
   bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates);
+  /// Appends one batch of the first scope that has any.
+  void collect_background_routes(NeighborId neighbor, std::vector<ScopeUpdate>& updates);
   void collect_views(NeighborId neighbor, Instant remote_now, std::vector<GroupView>& views);
 
   Context& context_;

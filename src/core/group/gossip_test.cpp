@@ -63,6 +63,38 @@ TEST(Gossip, AHubWithoutASlotSendsTheRoutesOfAGroupOnlyToVoters) {
   EXPECT_TRUE(sends_routes(leaves.front().id));
 }
 
+TEST(Gossip, AWaveOnASlowLinkPassesNewExportsButFollowsWithdrawnOnes) {
+  constexpr std::size_t kExportCount = 500;
+  TestLayers node;
+  node.network.left.interface.rate_kbit = 256;
+  node.links.set_interface(node.links.get_current_time(), node.network.left.interface);
+  ASSERT_TRUE(node.links.has_low_rate(node.neighbor));
+  Membership& group = node.add_working_group(kGroup, 2, {.network_id = 5, .grant = 1});
+  node.groups.set_summary(node.neighbor, {.memberships = {{kGroup, 2, 1}}});
+  node.groups.poll();
+  // Returns the number of exports that the neighbor gets before a new wave, and in all.
+  const auto count_exports = [&] {
+    node.gossip.get_waves().start_wave(kGroup, WaveKind::kBarrier);
+    node.gossip.get_waves().poll({});
+    std::pair<std::size_t, std::size_t> counts;
+    for (Bytes bytes; !(bytes = node.gossip.produce_message(node.neighbor)).empty();) {
+      const GossipMessage message = decode_message<GossipMessage>(bytes).value();
+      for (const ScopeUpdate& update : message.updates) counts.second += update.exports.size();
+      if (!message.waves.requests.empty()) counts.first = counts.second;
+    }
+    return counts;
+  };
+  std::vector<Route> exports;
+  for (std::uint64_t key = 1; key <= kExportCount; ++key)
+    exports.push_back({{DestinationKind::kExport, key}});
+  group.routes.set_origins(DestinationKind::kExport, exports);
+  const auto [preceding_count, total_count] = count_exports();
+  EXPECT_LE(preceding_count, 8U);
+  EXPECT_EQ(total_count, kExportCount);
+  group.routes.set_origins(DestinationKind::kExport, {});
+  EXPECT_EQ(count_exports(), std::pair(kExportCount, kExportCount));
+}
+
 TEST(Gossip, ReceiverOfAShorterLeaseSendsItsClockSooner) {
   for (const Duration lease : {Duration(30s), TestLayers::kLease}) {
     Member sender(1h, 0);

@@ -29,6 +29,8 @@ bool is_minor_change(std::uint64_t advertised_cost, std::uint64_t cost) {
 }
 
 constexpr std::size_t kRouteOverhead = 22;
+/// About one batch of routes with long paths. On a slow link, further exports go last.
+constexpr std::size_t kMaxForegroundRoutes = 8;
 
 std::size_t estimate_wire_size(const Route& route) {
   return kRouteOverhead + route.path.size() * sizeof(Incarnation);
@@ -600,8 +602,12 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
     const bool can_defer = is_deferrable(destination, entry, best, metric);
     for (auto& [neighbor, peer] : peers_) {
       const bool was_advertised = can_advertise(entry.best, peer);
-      if (was_advertised || can_advertise(replacement, peer))
+      const bool is_advertised = can_advertise(replacement, peer);
+      if (is_advertised && is_background_export(neighbor, peer, destination)) {
+        add_background_route(neighbor, peer, destination);
+      } else if (was_advertised || is_advertised) {
         mark_dirty(neighbor, peer, destination, was_advertised, can_defer);
+      }
     }
   }
   const bool has_same_forwarding = has_same_hop &&
@@ -683,14 +689,25 @@ bool RouteScope::is_deferrable(Destination destination, const Entry& entry, cons
                           (coordinator_ != &*entry.best || VoterState::from_value(best->value).has_quorum)));
 }
 
+bool RouteScope::is_background_export(NeighborId neighbor, const Peer& peer, Destination destination) const {
+  return destination.kind == DestinationKind::kExport && is_advertising_ &&
+         (peer.dirty.size() >= kMaxForegroundRoutes || !peer.background.empty()) &&
+         links_.has_low_rate(neighbor);
+}
+
+void RouteScope::add_background_route(NeighborId neighbor, Peer& peer, Destination destination) {
+  if (peer.background.empty()) links_.request_batched_transmission(neighbor);
+  peer.background.insert(destination);
+}
+
 void RouteScope::mark_dirty(NeighborId neighbor, Peer& peer, Destination destination, bool was_advertised,
                             bool is_deferrable) {
   if (!is_advertising_) return;
   if (destination.kind == DestinationKind::kShortcut) {
-    if (peer.dirty_shortcuts.empty()) links_.request_batched_transmission(neighbor);
-    peer.dirty_shortcuts.insert(destination);
+    add_background_route(neighbor, peer, destination);
     return;
   }
+  peer.background.erase(destination);
   if (peer.dirty.empty() || peer.is_deferred) {
     peer.is_deferred = is_deferrable && is_stub(neighbor, peer);
     if (!peer.is_deferred) links_.request_batched_transmission(neighbor);
@@ -779,18 +796,21 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   return is_flushed();
 }
 
-void RouteScope::collect_shortcuts(NeighborId neighbor, std::vector<ScopeUpdate>& updates) {
+bool RouteScope::collect_background_routes(NeighborId neighbor, std::vector<ScopeUpdate>& updates) {
   const auto found = peers_.find(neighbor);
-  if (found == peers_.end() || found->second.dirty_shortcuts.empty() || !has_exchange(neighbor)) return;
+  if (found == peers_.end() || found->second.background.empty() || !has_exchange(neighbor)) return false;
   Peer& peer = found->second;
   auto update = std::ranges::find(updates.rbegin(), updates.rend(), peer.handle, &ScopeUpdate::handle);
   ScopeUpdate& target = update != updates.rend() ? *update : updates.emplace_back(ScopeUpdate{peer.handle});
   if (target.ended_originations.size() + peer.ended_originations.size() <= kMaxEndedOriginations)
     std::ranges::copy(std::exchange(peer.ended_originations, {}), back_inserter(target.ended_originations));
-  auto next = peer.dirty_shortcuts.begin();
-  for (std::size_t size = 0; next != peer.dirty_shortcuts.end() && size < kRouteBatchSize; ++next)
-    size += estimate_wire_size(target.shortcuts.emplace_back(make_advertisement(*next, peer)));
-  peer.dirty_shortcuts.erase(peer.dirty_shortcuts.begin(), next);
+  auto next = peer.background.begin();
+  for (std::size_t size = 0; next != peer.background.end() && size < kRouteBatchSize; ++next) {
+    auto& routes = next->kind == DestinationKind::kExport ? target.exports : target.shortcuts;
+    size += estimate_wire_size(routes.emplace_back(make_advertisement(*next, peer)));
+  }
+  peer.background.erase(peer.background.begin(), next);
+  return true;
 }
 
 void RouteScope::update_gateway_masks() {

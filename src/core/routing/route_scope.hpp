@@ -161,8 +161,9 @@ class RouteScope {
     std::uint64_t gateway_mask = 0;
     /// The destinations to send, each with whether the peer has a route to it from this node.
     boost::container::flat_map<Destination, bool> dirty;
-    /// The same for the shortcuts, which no other route and no wave waits for.
-    boost::container::flat_set<Destination> dirty_shortcuts;
+    /// The destinations that no other route and no wave waits for: the shortcuts, and the exports that a slow
+    /// link cannot send at once.
+    boost::container::flat_set<Destination> background;
     /// The memory of the peer's routes in bytes, as if no other peer shared their entries.
     std::size_t route_size = 0;
     /// After a route of the peer was refused, the number of destinations below which it fits. Otherwise 0.
@@ -246,8 +247,9 @@ class RouteScope {
   /// Appends pending updates and adds their size to `size`. Returns false if some did not fit.
   bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size,
                        bool may_delay_children = false);
-  /// Appends pending shortcuts to the update of this scope in `updates`, or to a new one.
-  void collect_shortcuts(NeighborId neighbor, std::vector<ScopeUpdate>& updates);
+  /// Appends a batch of Peer::background to the update of this scope in `updates`, or to a new one. Returns
+  /// whether there was any.
+  bool collect_background_routes(NeighborId neighbor, std::vector<ScopeUpdate>& updates);
   void poll();
   /// Returns the children, networks, gateways and exports whose next hop, holder or suspicion has changed
   /// since the last call. It may repeat one.
@@ -379,6 +381,11 @@ class RouteScope {
   /// Returns whether a stub can do without the change of `entry` to `best` for a while.
   [[nodiscard]] bool is_deferrable(Destination destination, const Entry& entry, const Route* best,
                                    Metric metric) const;
+  /// Returns whether a new path to `destination` belongs in Peer::background. Its withdrawal never does,
+  /// since the export would hide a part of the next holder of its prefix.
+  [[nodiscard]] bool is_background_export(NeighborId neighbor, const Peer& peer,
+                                          Destination destination) const;
+  void add_background_route(NeighborId neighbor, Peer& peer, Destination destination);
   void mark_dirty(NeighborId neighbor, Peer& peer, Destination destination, bool was_advertised,
                   bool is_deferrable = false);
   /// Removes and returns the next destination to send to `peer`, which must have one.
