@@ -6,6 +6,15 @@ namespace {
 /// How much longer a group waits if a working network is reachable but not adjacent.
 constexpr Duration kAbsorptionTimeout = 8s;
 
+/// Returns whether a group above `parent` has a working child, which founds a network earlier.
+bool has_larger_founder(const GroupSet& groups, const Membership& parent) {
+  return std::ranges::any_of(groups.list_ancestors(parent), [&](const Membership* ancestor) {
+    return ancestor != &parent &&
+           std::ranges::any_of(ancestor->routes.list_routes(DestinationKind::kChild),
+                               [](const Route* route) { return route->cost < kFailedGroupCost; });
+  });
+}
+
 }  // namespace
 
 bool RepairTimer::poll() {
@@ -46,7 +55,10 @@ bool RepairTimer::poll() {
   }
   // A working network absorbs the failed groups hop by hop. Each further one would have to merge with it.
   // Nodes outnumber the admissions of the mesh, so they also wait for the networks that groups found.
-  if (can_wait && groups_.has_route_to_working_network() && !groups_.is_address_expiring(holder_.id) &&
+  const bool has_absorber =
+      groups_.has_route_to_working_network() ||
+      (ancestry.failed_group != nullptr && has_larger_founder(groups_, *ancestry.failed_group));
+  if (can_wait && has_absorber && !groups_.is_address_expiring(holder_.id) &&
       !context_.has_reached(founding_time_ + get_absorption_timeout(ancestry.failed_group)))
     return false;
   return start_founding();
@@ -104,13 +116,7 @@ Duration RepairTimer::get_rank_delay(const Membership* parent) const {
   const bool is_lowest = std::ranges::none_of(
       parent->routes.list_routes(DestinationKind::kChild),
       [&](const Route* route) { return route->cost < kFailedGroupCost && route->value < holder_.id; });
-  const bool has_larger_founder =
-      std::ranges::any_of(groups_.list_ancestors(*parent), [&](const Membership* ancestor) {
-        return ancestor != parent &&
-               std::ranges::any_of(ancestor->routes.list_routes(DestinationKind::kChild),
-                                   [](const Route* route) { return route->cost < kFailedGroupCost; });
-      });
-  return is_lowest && !has_larger_founder ? Duration{} : random_delay;
+  return is_lowest && !has_larger_founder(groups_, *parent) ? Duration{} : random_delay;
 }
 
 }  // namespace vento
