@@ -14,7 +14,7 @@ Directory::Directory(Context& context, LinkLayer& links, const GroupSet& groups,
       publisher_(endpoint_, groups, relay),
       store_(endpoint_, groups, relay),
       forwarder_(endpoint_, links, groups, kernel_table, relay),
-      search_router_(links, groups, forwarder_),
+      search_router_(context.self, links, groups, forwarder_),
       locator_monitor_(context, groups, kernel_table, resolver_),
       is_key_stored_(is_key_stored) {
   relay.set_handler<Publication>([this](const Publication& publication, const Path&) {
@@ -118,6 +118,8 @@ void Directory::handle_message(DirectMessage message, Transport transport) {
   if (message.answer) handle_answer(message);
   if (message.queue_notice) resolver_.handle_queue_notice(*message.queue_notice);
   if (message.acknowledgment) move_notifier_.handle_acknowledgment(*message.acknowledgment);
+  if (message.registration) registry_.handle_registration(*message.registration);
+  if (message.registry_query) registry_.forward_query(*message.registry_query);
   // The host may have no ingress filter either, so only replies to this node's messages count.
   if (!endpoint_.signer.is_address_active()) return;
   if (message.query && message.query->target == get_id()) resolver_.handle_query(*message.query);
@@ -226,6 +228,7 @@ void Directory::observe_groups() {
         !addresses.empty() && addresses.back().prefix.network_id != own_locator->network_id, mover_count,
         block_move);
     schedule_placement();
+    registry_.schedule_update();
   }
   for (const GroupAddress& address : groups_.get_own_addresses())
     move_notifier_.observe_locator_deadline(address.deadline);
@@ -239,6 +242,7 @@ void Directory::observe_groups() {
     if (std::exchange(group_versions_[level - 1], version) != version) schedule_placement();
   }
   observe_networks();
+  registry_.observe_routes();
   announcer_.observe_routes(groups_.get_global_routes());
   locator_monitor_.handle_route_change();
 }
@@ -357,6 +361,7 @@ void Directory::set_key(const NodeKey& key) {
   key_change_uptime_ = endpoint_.signer.get_uptime(context_.now);
   publisher_.forget_placements();
   is_publication_urgent_ = true;
+  registry_.schedule_update();
   schedule_placement();
 }
 
@@ -412,6 +417,7 @@ DirectoryOutput Directory::poll() {
       publisher_.add_correspondent(correspondent);
   }
   publisher_.poll();
+  registry_.poll();
   recovery_.poll();
   move_notifier_.poll();
   for (const auto& [prefix, locator] : endpoint_.output.correspondents) {
@@ -422,7 +428,11 @@ DirectoryOutput Directory::poll() {
   resolver_.poll();
   if (announcer_.update_stored_count()) context_.request_pass();
   endpoint_.counters.search_count += endpoint_.searches.size();
-  for (const Query& query : std::exchange(endpoint_.searches, {})) search_router_.start_search(query);
+  for (const Query& query : std::exchange(endpoint_.searches, {})) {
+    search_router_.start_search(query);
+    registry_.query_gateways(query);
+  }
+  for (const Query& query : forwarder_.take_entering_queries()) registry_.query_gateways(query);
   handle_searches();
   for (RelayedDatagram& datagram : std::exchange(endpoint_.relayed_copies, {}))
     forwarder_.send_datagram(std::move(datagram));
@@ -437,7 +447,7 @@ Instant Directory::get_next_deadline() const {
                    clone_search_timer_.get_next_deadline(), resolver_.get_next_deadline(),
                    move_notifier_.get_next_deadline(), publisher_.get_next_deadline(),
                    recovery_.get_next_deadline(), locator_monitor_.get_next_deadline(),
-                   clone_detector_.get_next_deadline()});
+                   clone_detector_.get_next_deadline(), registry_.get_next_deadline()});
 }
 
 DirectoryStatus Directory::get_status() const {

@@ -5,6 +5,7 @@
 #include "directory/clone_detector.hpp"
 #include "directory/clone_search_timer.hpp"
 #include "directory/correspondent_recovery.hpp"
+#include "directory/gateway_registry.hpp"
 #include "directory/locator_monitor.hpp"
 #include "directory/move_notifier.hpp"
 #include "directory/publisher.hpp"
@@ -111,6 +112,7 @@ class Directory {
   ReplicaStore store_;
   LookupForwarder forwarder_;
   SearchRouter search_router_;
+  GatewayRegistry registry_{endpoint_, groups_.get_global_routes()};
   Resolver resolver_{endpoint_};
   MoveNotifier move_notifier_{endpoint_, resolver_};
   LocatorMonitor locator_monitor_;

@@ -31,6 +31,8 @@ inline constexpr std::size_t kMaxRecordsPerOwner = 6;
 inline constexpr Duration kLookupTimeout = 3s;
 /// A failed lookup is also cached for this long.
 inline constexpr Duration kLookupRetryInterval = 250ms;
+/// From this attempt on, counted from 0, a search also asks further groups, exporters and the near gateways.
+inline constexpr std::size_t kFirstExtendedAttempt = 2;
 /// A search grows with the number of networks. With many, its repetitions are this far apart per network.
 inline constexpr Duration kSearchIntervalPerNetwork = 50ms;
 inline constexpr Duration kMaxSearchInterval = 1500ms;

@@ -62,6 +62,8 @@ LookupForwarder::LookupForwarder(DirectoryEndpoint& endpoint, LinkLayer& links, 
 void LookupForwarder::handle_batch(NeighborId neighbor, LookupBatch batch) {
   const Incarnation sender = links_.get_neighbor(neighbor).incarnation;
   for (const RoutedSearch& search : batch.searches) {
+    if (links_.has_low_rate(neighbor) && entering_queries_.size() < kMaxItemCount)
+      entering_queries_.push_back(search.query);
     for (const SearchBranch& branch : search.branches) {
       if (branch.level == Search::kWholeNetwork && branch.path.empty() && links_.has_low_rate(neighbor) &&
           entering_searches_.size() < kMaxItemCount)

@@ -33,6 +33,8 @@ class LookupForwarder {
   /// Returns the next search for this node.
   std::optional<Search> take_search();
   std::vector<Arrival> take_datagrams() { return std::exchange(arrivals_, {}); }
+  /// Returns the queries of the searches that have arrived over a slow link.
+  std::vector<Query> take_entering_queries() { return std::exchange(entering_queries_, {}); }
   /// Hands a batch to each channel that has sent the previous one.
   void poll();
 
@@ -82,6 +84,7 @@ class LookupForwarder {
   /// The searches for this network that have crossed a slow link since the last poll, by sender and nonce. If
   /// the two networks are merging, the requester has itself searched the groups behind that link.
   std::set<std::pair<Incarnation, std::uint64_t>> entering_searches_;
+  std::vector<Query> entering_queries_;
   std::map<NeighborId, LinkState> link_states_;
   std::deque<Search> own_searches_;
   std::vector<Arrival> arrivals_;

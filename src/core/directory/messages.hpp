@@ -174,6 +174,17 @@ struct QueueNotice {
   VENTO_FIELDS(owner, nonce, delay)
 };
 
+/// An unsigned hint for a GatewayRegistry. A false one costs a datagram, since only the owner can answer.
+struct Registration {
+  StableId owner = 0;
+  Incarnation incarnation = 0;
+  Ipv6Address locator{};
+
+  bool operator==(const Registration&) const = default;
+  [[nodiscard]] bool is_valid() const { return owner >> 56 == 0 && is_locator_address(locator); }
+  VENTO_FIELDS(owner, incarnation, locator)
+};
+
 struct DirectMessage {
   std::optional<Query> query;
   std::optional<LocatorRecord> answer;
@@ -197,6 +208,9 @@ struct DirectMessage {
   std::optional<Ticket> issued_ticket;
   std::optional<Ticket> returned_ticket;
   std::optional<QueueNotice> queue_notice;
+  /// These two are for a gateway. It passes the query on as `query`, which no further node forwards.
+  std::optional<Registration> registration;
+  std::optional<Query> registry_query;
 
   [[nodiscard]] bool is_bare_query() const { return query && get_answered_nonce() == 0; }
   /// Returns 0 if the message has no answer.
@@ -206,7 +220,8 @@ struct DirectMessage {
   }
   VENTO_FIELDS(query, answer, update, acknowledgment, clone_hint, echoed_timestamp, correspondents,
                correspondents_owner, publication_token, is_tentative, tagged_answer, tagged_update,
-               reverse_query, issued_ticket, returned_ticket, kReservedField, queue_notice)
+               reverse_query, issued_ticket, returned_ticket, kReservedField, queue_notice, registration,
+               registry_query)
 };
 
 /// A datagram that the daemons pass along their routes to `locator`.

@@ -51,7 +51,6 @@ std::vector<const Route*> select_holders(const Membership& group, StableId id) {
 }
 
 std::vector<const Route*> select_searched_groups(const Membership& group, StableId id, std::size_t attempt) {
-  constexpr std::size_t kFirstExtendedAttempt = 2;
   if (attempt < kFirstExtendedAttempt) return select_replicas(group, id);
   const std::size_t offset = attempt - kFirstExtendedAttempt;
   std::vector<const Route*> groups = select_replicas(group, id, kReplicaCount + offset + 1);

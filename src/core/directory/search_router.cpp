@@ -53,7 +53,7 @@ void SearchRouter::forward_search(const Search& search) {
   const bool is_for_own_network =
       search.level == Search::kWholeNetwork ||
       std::ranges::any_of(routes, [](const Route* route) { return route->path.empty(); });
-  if ((search.level > 0 || is_for_own_network) && search.query.attempt > 1) search_exporters(search.query);
+  if (search.level > 0 || is_for_own_network) search_exporters(search.query, groups_.get_global_routes());
   if (is_for_own_network) {
     if (const Membership* group = find_own_group(groups_, 1)) search_group(search.query, *group, true);
     search_network(search.query);
@@ -63,12 +63,15 @@ void SearchRouter::forward_search(const Search& search) {
   }
 }
 
-// The route to a split network leads to one part only. Exports keep the locators of the others reachable.
-void SearchRouter::search_exporters(const Query& query) {
-  const auto routes = groups_.get_global_routes().list_routes(DestinationKind::kExport);
+// The route to a split group leads to one part only. Exports keep the locators of the others reachable.
+void SearchRouter::search_exporters(const Query& query, const RouteScope& scope) {
+  if (query.attempt < kFirstExtendedAttempt) return;
+  const auto routes = scope.list_routes(DestinationKind::kExport);
   if (routes.empty()) return;
-  // One exporter for each attempt at most doubles the searches that this node sends.
-  const Path& path = routes[query.attempt % routes.size()]->path;
+  // One exporter for each attempt at most doubles the searches that this node sends. The other nodes that
+  // pass the attempt on start at other exports.
+  const std::uint64_t offset = (query.nonce ^ self_) >> 8;
+  const Path& path = routes[(offset + query.attempt) % routes.size()]->path;
   if (!path.empty())
     forwarder_.send_search(path, {.query = query, .level = Search::kOwner, .is_for_exporter = true});
 }
@@ -123,6 +126,7 @@ void SearchRouter::search_network(const Query& query) {
 
 void SearchRouter::search_group(const Query& query, const Membership& group, bool includes_own_children) {
   const auto child_level = static_cast<std::uint8_t>(group.level - 1);
+  if (group.level > 1) search_exporters(query, group.routes);
   if (group.level > kHomeLevel) {
     for (const Route* route : group.routes.list_routes(DestinationKind::kChild)) {
       if (includes_own_children || !route->path.empty())

@@ -9,8 +9,8 @@ namespace vento {
 
 class SearchRouter {
  public:
-  SearchRouter(const LinkLayer& links, const GroupSet& groups, LookupForwarder& forwarder)
-      : links_(links), groups_(groups), forwarder_(forwarder) {}
+  SearchRouter(Incarnation self, const LinkLayer& links, const GroupSet& groups, LookupForwarder& forwarder)
+      : self_(self), links_(links), groups_(groups), forwarder_(forwarder) {}
 
   void start_search(const Query& query);
   void forward_search(const Search& search);
@@ -18,13 +18,14 @@ class SearchRouter {
  private:
   bool send_to_adjacent_owner(const Query& query);
   void search_nearby_groups(const Query& query);
-  void search_exporters(const Query& query);
+  void search_exporters(const Query& query, const RouteScope& scope);
   /// Sends `query` along those of the network `routes` that lead to another node.
   void search_foreign_networks(const Query& query, const std::vector<const Route*>& routes,
                                std::uint8_t hop_limit);
   void search_network(const Query& query);
   void search_group(const Query& query, const Membership& group, bool includes_own_children);
 
+  Incarnation self_;
   const LinkLayer& links_;
   const GroupSet& groups_;
   LookupForwarder& forwarder_;

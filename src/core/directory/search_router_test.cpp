@@ -13,11 +13,25 @@ TEST(SearchRouter, RepeatedSearchReachesTheOriginOfAnExport) {
   node.groups.get_global_routes().apply_update(
       node.neighbor, {.exports = {make_export_route({100, {0, 0, 0, 0, 3, 4}, 0}, kGlobalLevel)}});
   node.groups.poll();
-  SearchRouter router(node.links, node.groups, node.forwarder);
+  SearchRouter router(node.context.self, node.links, node.groups, node.forwarder);
   for (const std::uint8_t attempt : {1, 2}) {
     router.forward_search({{.target = 7, .nonce = 1, .attempt = attempt}, 9, 1});
     EXPECT_EQ(std::ssize(node.take_searches(1s)), attempt - 1);
   }
+}
+
+TEST(SearchRouter, RepeatedSearchReachesAnExporterInsideAGroup) {
+  TestForwarder node;
+  Membership& root = node.add_working_group(9, 3, {.network_id = 200, .state = BindingState::kActive});
+  node.groups.set_summary(node.neighbor, {.memberships = {{9, 3, 1, true}}});
+  root.routes.apply_update(
+      node.neighbor, {.is_complete = true, .exports = {make_export_route({200, {0, 0, 0, 1, 3, 0}, 1}, 3)}});
+  node.groups.poll();
+  SearchRouter router(node.context.self, node.links, node.groups, node.forwarder);
+  router.forward_search({{.target = 7, .nonce = 1, .attempt = 2, .requester_locator = {0xfd, 0x76}}, 9, 3});
+  const std::vector<Search> searches = node.take_searches(1s);
+  ASSERT_EQ(searches.size(), 1U);
+  EXPECT_TRUE(searches.front().is_for_exporter);
 }
 
 class NetworkSearchTest : public testing::Test {
@@ -31,7 +45,7 @@ class NetworkSearchTest : public testing::Test {
   const std::vector<NetworkId> networks{101, 102, 103};
   const Query query{.target = 7, .nonce = 1, .requester_locator = {0xfd, 0x76}};
   TestForwarder node;
-  SearchRouter router{node.links, node.groups, node.forwarder};
+  SearchRouter router{node.context.self, node.links, node.groups, node.forwarder};
 };
 
 TEST_F(NetworkSearchTest, NetworksBehindOneNeighborShareAMessage) {
