@@ -76,10 +76,12 @@ inline constexpr Duration kLocatorCheckInterval = 1s;
 inline constexpr Duration kCorrespondentLifetime = 120s;
 /// A kernel route is removed after this time. If it is still in use, the next packet restores it.
 inline constexpr Duration kTunnelRouteLifetime = 120s;
-/// A node multiplies those two and the interval of confirmations by one more for each this many
-/// correspondents, up to the maximum. Its confirmations thus stay below 50 a second.
+/// A node multiplies the interval of confirmations by one more for each this many correspondents, up to the
+/// maximum. Its confirmations thus stay below 70 a second.
 inline constexpr std::size_t kCorrespondentsPerIntervalFactor = 1500;
 inline constexpr std::uint8_t kMaxIntervalFactor = 5;
+/// Up to this count the factor is at most 2. A greater one also multiplies the two lifetimes above.
+inline constexpr std::size_t kMaxShortLivedCorrespondents = 4096;
 /// A gateway with 6,000 clients may be the standby of as many.
 inline constexpr std::size_t kMaxCorrespondents = 12288;
 /// Of those, the addresses that have never answered. A further one replaces the oldest of the largest client.

@@ -13,6 +13,9 @@ std::uint8_t clamp_interval_factor(std::uint8_t factor) {
   return std::clamp<std::uint8_t>(factor, 1, kMaxIntervalFactor);
 }
 
+/// A factor of 2 stretches only the confirmations, which still fit the lifetime of an entry.
+int to_lifetime_factor(std::uint8_t interval_factor) { return interval_factor > 2 ? interval_factor : 1; }
+
 Duration to_retry_timeout(Duration round_trip) {
   const Duration margin = std::clamp(kQueueMarginFactor * (round_trip - kMaxUnqueuedRoundTrip),
                                      Duration::zero(), kMaxQueueMargin);
@@ -124,11 +127,15 @@ bool Resolver::is_proven_confirmation(const Entry& entry, const Query& query) co
 
 std::uint8_t Resolver::get_own_interval_factor() const {
   const std::size_t factor = 1 + get_correspondent_count() / kCorrespondentsPerIntervalFactor;
-  return factor == 1 ? 0 : std::min<std::size_t>(factor, kMaxIntervalFactor);
+  return factor == 1
+             ? 0
+             : std::min<std::size_t>(
+                   factor, get_correspondent_count() > kMaxShortLivedCorrespondents ? kMaxIntervalFactor : 2);
 }
 
 void Resolver::extend_entry(Entry& entry) {
-  entry.expiry = std::max(entry.expiry, context_.now + kCorrespondentLifetime * entry.interval_factor);
+  entry.expiry = std::max(entry.expiry,
+                          context_.now + kCorrespondentLifetime * to_lifetime_factor(entry.interval_factor));
 }
 
 void Resolver::record_contested_claim(const Claim& claim) {
@@ -174,7 +181,7 @@ std::optional<Query> Resolver::record_requester(Entry& entry, const Query& query
   const std::uint8_t requested_factor = is_proven ? query.interval_factor : entry.interval_factor;
   entry.interval_factor =
       clamp_interval_factor(has_key ? std::max(requested_factor, get_own_interval_factor()) : 0);
-  entry.claim_expiry = context_.now + kMaxConfirmInterval * entry.interval_factor;
+  entry.claim_expiry = context_.now + kMaxConfirmInterval * to_lifetime_factor(entry.interval_factor);
   if (!entry.stored_locator) store_correspondent(query.requester);
   if (is_current) {
     // One end's confirmations serve both.
@@ -447,9 +454,10 @@ void Resolver::handle_first_answer(StableId id, Entry& entry, const Answer& answ
 
 Duration Resolver::get_confirm_interval(const Entry& entry, bool is_first) {
   const Duration min_interval = entry.is_behind_slow_link ? kMaxConfirmInterval : kConfirmInterval;
-  return entry.interval_factor * std::clamp(kConfirmTimeoutCount * to_retry_timeout(entry.round_trip),
-                                            is_first ? kFirstConfirmInterval : min_interval,
-                                            kMaxConfirmInterval);
+  const Duration interval = std::clamp(kConfirmTimeoutCount * to_retry_timeout(entry.round_trip),
+                                       is_first ? kFirstConfirmInterval : min_interval, kMaxConfirmInterval);
+  return std::min(interval * entry.interval_factor,
+                  kMaxConfirmInterval * to_lifetime_factor(entry.interval_factor));
 }
 
 void Resolver::accept_answer(StableId id, Entry& entry, const Answer& answer) {
@@ -571,7 +579,7 @@ void Resolver::install_route(StableId id, Entry& entry) {
   endpoint_.output.routes[get_stable_prefix(id)] = entry.locator;
   entry.route_time = context_.now;
   if (entry.route_expiry != kNever) return;
-  entry.route_expiry = context_.now + kTunnelRouteLifetime * entry.interval_factor;
+  entry.route_expiry = context_.now + kTunnelRouteLifetime * to_lifetime_factor(entry.interval_factor);
   schedule_poll(entry, entry.next_confirmation);
 }
 
@@ -593,7 +601,7 @@ Resolution Resolver::route_id(StableId id, const std::optional<Ipv6Address>& hin
   }
   if (entry == nullptr || !entry->locator) return resolve_id(id);
   if (entry->route_expiry == kNever) install_route(id, *entry);
-  entry->route_expiry = context_.now + kTunnelRouteLifetime * entry->interval_factor;
+  entry->route_expiry = context_.now + kTunnelRouteLifetime * to_lifetime_factor(entry->interval_factor);
   return {Resolution::State::kResolved, *entry->locator};
 }
 

@@ -219,6 +219,15 @@ TEST_F(ConfirmationTest, BusyRequesterIsKeptForItsIntervals) {
   EXPECT_TRUE(client.resolver.find_locator(server.id));
 }
 
+TEST_F(ConfirmationTest, ModeratelyBusyRequesterIsKeptNoLongerThanAnIdleOne) {
+  client.resolver.handle_query(make_confirmation(1, 2));
+  client.count_datagrams(kCorrespondentLifetime - 1s);
+  EXPECT_TRUE(client.resolver.find_locator(server.id));
+  // The last confirmation has to time out.
+  client.count_datagrams(kConfirmInterval);
+  EXPECT_FALSE(client.resolver.find_locator(server.id));
+}
+
 TEST_F(ResolverTest, RebootNoticeCausesOneQueryAndNoRoute) {
   client.resolver.handle_answer(client.request_answer(server));
   client.poll();
