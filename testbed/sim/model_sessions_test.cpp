@@ -34,6 +34,26 @@ TEST(ModelSessions, AClientChangesItsGatewayAfterAPowerLoss) {
   EXPECT_TRUE(has_session(simulation.get_mesh(), 4));
 }
 
+TEST(ModelSessions, ACrowdWaitsForNoDeadGatewayBeforeItTakesADistantOne) {
+  constexpr NodeIndex kHub = 3;
+  RunInput input{{.nodes = {{.id = 0, .is_gateway = true},
+                            {.id = 1, .is_gateway = true},
+                            {.id = 2, .is_gateway = true},
+                            {kHub}},
+                  .links = {{.source = 0, .target = kHub, .rate_kbit = 50'000, .delay_ms = 2},
+                            {.source = 1, .target = kHub, .rate_kbit = 20'000, .delay_ms = 2},
+                            {.source = 2, .target = kHub, .rate_kbit = 800, .delay_ms = 2}},
+                  .events = {{15s, {OperationKind::kPowerOff, {0, 1}}}},
+                  .duration = 25s},
+                 {}};
+  for (NodeIndex home = kHub + 1; home <= kHub + 40; ++home) {
+    input.scenario.nodes.push_back({home});
+    input.scenario.links.push_back({.source = kHub, .target = home, .rate_kbit = 50'000, .delay_ms = 2});
+    input.scenario.flows.push_back({.source = home, .target = home, .rate_pps = 5, .is_internet = true});
+  }
+  EXPECT_LT(Simulation(input).run_scenario()["internet_recovery_p99_s"].get<double>(), 2.5);
+}
+
 TEST(ModelSessions, TheRouteToTheGatewayOutlivesTheDaemon) {
   Simulation simulation(build_chain({{19s, {OperationKind::kKill, {1}}}}));
   simulation.run_scenario();

@@ -212,6 +212,23 @@ def test_a_revocation_ends_the_sessions_of_a_gateway_and_of_a_client(network, au
     assert not any(flow.query_source() for flow in flows)
 
 
+def test_a_session_ends_when_only_the_mesh_key_allowed_its_gateway(network, authority):
+    gateway, home = hosts = network.add_chain(2)
+    for host in hosts:
+        start_router(host, format_settings(host, [authority], has_mesh_key=True))
+        authority.enroll_host(host)
+        reload_router(host, format_settings(host, [authority], has_mesh_key=True))
+    wait_for_tunnels(hosts)
+    uplink = Uplink(gateway, 1)
+    start_announcing(gateway, format_settings(gateway, [authority], has_mesh_key=True) + CHECKED_GATEWAY)
+    flow = UdpFlow(home, SERVER)
+    uplink.wait_for_flows([flow])
+    wait_until(lambda: any(row["state"] == "selected" for row in home.get_report("gateways")))
+    reload_router(home, format_settings(home, [authority]))
+    wait_until(lambda: not flow.query_source(), REVOCATION_TIMEOUT_S)
+    assert all(row["state"] != "selected" for row in home.get_report("gateways"))
+
+
 def test_only_certified_prefixes_are_routed_and_a_restart_keeps_them(network, authority):
     gateway, relay, home = hosts = network.add_chain(3)
     start_members(hosts, authority, {gateway: ["2001:db8::/40"]})

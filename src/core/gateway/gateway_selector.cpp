@@ -14,9 +14,6 @@ constexpr Duration kSearchLeadTime = 600ms;
 /// While packets leave, the nearest other gateway is probed at this interval, or three of its renewal
 /// intervals. A failover then needs no key agreement, lookup or new route.
 constexpr Duration kStandbyProbeInterval = 60s;
-/// A silent gateway keeps its connections for this long: an outage of 30 s, and the time in which the mesh
-/// reconnects, merges and finds the new locators.
-constexpr Duration kRouteRetentionTime = 50s;
 /// For a gateway whose offer is hidden by that of another, so that the client does not see its epoch.
 constexpr Duration kUnlistedRenewalInterval = 40s;
 constexpr Duration kFormerGatewayRetryInterval = 1s;
@@ -62,9 +59,9 @@ void GatewaySelector::forget_gateway() {
   slot_ = std::exchange(*this, GatewaySelector(is_ipv4_, nonce_)).slot_;
 }
 
-void GatewaySelector::apply_policy(Instant now, const GatewayPolicy& policy) {
-  if (!policy.accepts_gateway(former_gateway_.id)) former_gateway_ = {};
-  if (!policy.accepts_gateway(gateway_) && !restore_former_gateway(now)) forget_gateway();
+void GatewaySelector::apply_policy(Instant now, const std::function<bool(GatewayId)>& is_accepted) {
+  if (former_gateway_.id != 0 && !is_accepted(former_gateway_.id)) former_gateway_ = {};
+  if (gateway_ != 0 && !is_accepted(gateway_) && !restore_former_gateway(now)) forget_gateway();
 }
 
 bool GatewaySelector::restore_former_gateway(Instant now) {
@@ -154,7 +151,8 @@ std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
   if (is_idle()) return {};
   observe_traffic(now, input);
   // A gateway queues its key agreements. Asking the others would make each of them do the same work.
-  const bool is_queued = !is_confirmed() && input.is_first_contact && has_offer(gateway_);
+  const bool is_queued = !is_confirmed() && input.is_first_contact && has_offer(gateway_) &&
+                         !has_gateway(input.suspect_ids, gateway_);
   if (is_queued && failure_time_ != kNever && now < selection_time_ + kMaxRoundTrip)
     failure_time_ = std::max(failure_time_, now + get_timeout());
   if (failure_time_ != kNever) silence_start_ = std::min(silence_start_, now);
@@ -183,6 +181,8 @@ std::vector<GatewayId> GatewaySelector::list_eligible_gateways(Instant now, cons
     return ids;
   std::uint32_t min_cost = UINT32_MAX;
   for (const auto& [id, cost] : input.costs) {
+    // A late gateway is worth the wait, but not a dead one.
+    if (has_gateway(input.suspect_ids, id)) continue;
     if (id == gateway_ ? input.is_first_contact && !is_confirmed() : !has_gateway(refusing_ids_, id))
       min_cost = std::min(min_cost, cost);
   }

@@ -19,6 +19,7 @@
 // instead of its daemon, spread the requests that an event causes, and repeat them more slowly.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 
@@ -28,6 +29,9 @@ namespace vento {
 
 /// The interval at which the host polls a selector that is not idle.
 inline constexpr Duration kSelectorPollInterval = 200ms;
+/// A silent gateway keeps its connections for this long: an outage of 30 s, and the time in which the mesh
+/// reconnects, merges and finds the new locators.
+inline constexpr Duration kRouteRetentionTime = 50s;
 
 class GatewaySelector {
  public:
@@ -53,6 +57,8 @@ class GatewaySelector {
     bool is_first_contact = false;
     /// Of the offers.
     std::map<GatewayId, std::uint32_t> costs;
+    /// See GatewayView::suspect_ids.
+    std::vector<GatewayId> suspect_ids;
     /// The highest load that a gateway announces.
     std::uint32_t max_client_count = 0;
   };
@@ -80,8 +86,8 @@ class GatewaySelector {
   void forget_gateway();
   /// Changes to `id`, which has accepted a request. The present gateway becomes the former one.
   void replace_gateway(Instant now, GatewayId id, std::uint32_t ipv4_address);
-  /// Leaves the gateways that `policy` does not accept.
-  void apply_policy(Instant now, const GatewayPolicy& policy);
+  /// Leaves the gateways for which `is_accepted` returns false.
+  void apply_policy(Instant now, const std::function<bool(GatewayId)>& is_accepted);
   /// Returns the gateways to send make_request to.
   std::vector<GatewayId> poll(Instant now, const Input& input);
   [[nodiscard]] SessionMessage make_request(Instant now) const;

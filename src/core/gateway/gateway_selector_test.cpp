@@ -283,7 +283,7 @@ TEST_F(GatewaySelectorTest, PolicyAppliesToBothGateways) {
   run_for(3s);
   for (const GatewayId id : {1, 2}) {
     GatewaySelector copy = selector;
-    copy.apply_policy(now, {.gateway_ids = {id}});
+    copy.apply_policy(now, [id](GatewayId other) { return other == id; });
     EXPECT_EQ(copy.get_gateway(), id);
     EXPECT_TRUE(copy.is_confirmed());
     EXPECT_EQ(copy.get_former_gateway().id, 0U);

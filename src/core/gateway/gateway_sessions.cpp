@@ -1,7 +1,5 @@
 #include "gateway/gateway_sessions.hpp"
 
-#include "node/trust_service.hpp"
-
 namespace vento {
 
 void GatewaySessions::set_config(SessionConfig config) {

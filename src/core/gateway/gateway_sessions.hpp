@@ -16,7 +16,9 @@ class GatewaySessions {
 
   /// `node` must have NodeConfig::node_key.
   GatewaySessions(Node& node, const NodeKey& node_key, const Random::Seed& seed)
-      : node_(node), endpoint_{node.get_directory(), Random(seed)}, server_(endpoint_, node_key) {}
+      : node_(node),
+        endpoint_{node.get_directory(), node.get_trust_service(), Random(seed)},
+        server_(endpoint_, node_key) {}
   GatewaySessions(const GatewaySessions&) = delete;
   GatewaySessions& operator=(const GatewaySessions&) = delete;
 

@@ -24,11 +24,18 @@ void SessionClient::adopt_gateway(Instant now, GatewayId id, std::uint32_t slot)
   session_.gateway_id = id;
   selector_.adopt_gateway(now, id, slot);
   has_seen_gateway_ = true;
+  adoption_end_ = now + kRouteRetentionTime;
 }
 
 void SessionClient::adopt_former_gateway(GatewayId id) {
   former_session_.gateway_id = id;
   selector_.adopt_former_gateway(id);
+}
+
+bool SessionClient::accepts_gateway(Instant now, GatewayId id) const {
+  return endpoint_.config.policy.accepts_gateway(id) &&
+         (now < adoption_end_ ||
+          endpoint_.trust.allows_announcement(id, is_ipv4_ ? kIpv4Space : Ipv6Prefix{}));
 }
 
 GatewaySelector::Input SessionClient::make_selector_input(Instant now, const TrafficChanges& traffic,
@@ -40,7 +47,8 @@ GatewaySelector::Input SessionClient::make_selector_input(Instant now, const Tra
   // The routes to other gateways may hide a listed one.
   std::vector<GatewayId> hidden_gateways;
   for (const GatewayId id : policy.gateway_ids) {
-    if (std::ranges::count(view.candidates, id) == 0 && id != endpoint_.directory.get_id())
+    if (std::ranges::count(view.candidates, id) == 0 && id != endpoint_.directory.get_id() &&
+        accepts_gateway(now, id))
       hidden_gateways.push_back(id);
   }
   std::ranges::copy(hidden_gateways, std::back_inserter(view.candidates));
@@ -66,6 +74,7 @@ GatewaySelector::Input SessionClient::make_selector_input(Instant now, const Tra
           .is_first_contact = details_.contains(selector_.get_gateway()) &&
                               std::ranges::count(unresolved_ids_, selector_.get_gateway()) != 0,
           .costs = view.costs,
+          .suspect_ids = view.suspect_ids,
           .max_client_count = max_client_count};
 }
 
@@ -81,7 +90,7 @@ void SessionClient::poll(Instant now, const ClientInput& input, GatewayView view
   std::erase_if(unresolved_ids_, [&](GatewayId id) {
     return selector_.is_idle() || (id != selector_.get_gateway() && !view.epochs.contains(id));
   });
-  selector_.apply_policy(now, endpoint_.config.policy);
+  selector_.apply_policy(now, [&](GatewayId id) { return accepts_gateway(now, id); });
   const TrafficChanges traffic = input.traffic.value_or(TrafficChanges{});
   const GatewaySelector::Input selector_input = make_selector_input(now, traffic, view);
   if (!input.traffic) selector_.forget_gateway();

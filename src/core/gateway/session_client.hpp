@@ -87,6 +87,8 @@ class SessionClient {
   [[nodiscard]] std::string_view get_internet_state(Instant now) const;
 
  private:
+  /// Returns whether the policy and the certificate of `id` allow a session with it.
+  [[nodiscard]] bool accepts_gateway(Instant now, GatewayId id) const;
   /// Removes the gateways that the policy refuses from `view`, and adds the listed ones that it lacks.
   GatewaySelector::Input make_selector_input(Instant now, const TrafficChanges& traffic, GatewayView& view);
   /// Unlike that of `input`, `has_received` does not wait for the host to learn the gateway's locator.
@@ -117,6 +119,8 @@ class SessionClient {
   Ipv6Address trial_source_{};
   /// From then on, the client needs a session because it has no hop-by-hop default route.
   Instant route_deadline_ = kNever;
+  /// No daemon stores the certificates of gateways, so an adopted session needs none before this time.
+  Instant adoption_end_{};
   bool is_bypassed_ = false;
   /// An accepted gateway is known.
   bool has_offer_ = false;

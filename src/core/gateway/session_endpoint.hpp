@@ -4,6 +4,7 @@
 #include "base/event.hpp"
 #include "directory/directory.hpp"
 #include "gateway/session_message.hpp"
+#include "node/trust_service.hpp"
 
 namespace vento {
 
@@ -38,6 +39,7 @@ struct SessionConfig {
 
 struct SessionEndpoint {
   Directory& directory;
+  const TrustService& trust;
   Random random;
   SessionConfig config;
   SessionOutput output;

@@ -169,6 +169,7 @@ GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4) {
                !view.epochs.contains(route->value)) {
       view.candidates.push_back(route->value);
       view.costs[route->value] = route->cost;
+      if (route->is_suspect) view.suspect_ids.push_back(route->value);
       view.epochs[route->value] = boost::endian::load_big_u32(route->detail.data());
     }
   }

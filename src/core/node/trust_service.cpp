@@ -99,11 +99,15 @@ void TrustService::send_update(NeighborId neighbor, TrustUpdate update, Priority
     links_.abort_adjacency(neighbor);
 }
 
+bool TrustService::allows_announcement(GatewayId id, const Ipv6Prefix& prefix) const {
+  return !store_.has_authorities() || store_.allows_announcement(id, prefix)
+                                          .value_or(config_.has_mesh_key && !store_.is_stable_id_revoked(id));
+}
+
 bool TrustService::is_route_allowed(const Route& route) const {
   return !store_.has_authorities() ||
          is_gateway_route_allowed(route, [this](GatewayId id, const Ipv6Prefix& prefix) {
-           return store_.allows_announcement(id, prefix)
-               .value_or(config_.has_mesh_key && !store_.is_stable_id_revoked(id));
+           return allows_announcement(id, prefix);
          });
 }
 

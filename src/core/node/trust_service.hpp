@@ -34,6 +34,8 @@ class TrustService {
   void poll();
   [[nodiscard]] Instant get_next_deadline() const { return next_deadline_; }
 
+  /// Returns whether the certificates of `id`, or else the mesh key, allow it to announce `prefix`.
+  [[nodiscard]] bool allows_announcement(GatewayId id, const Ipv6Prefix& prefix) const;
   /// Returns whether the certificate of the origin allows `route`, which is of DestinationKind::kGateway.
   [[nodiscard]] bool is_route_allowed(const Route& route) const;
   /// Returns the origins of the selected routes that need the mesh key to be allowed.

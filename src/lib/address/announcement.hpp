@@ -82,6 +82,8 @@ struct GatewayView {
   /// Of the candidates.
   std::map<GatewayId, std::uint32_t> epochs;
   std::map<GatewayId, std::uint32_t> costs;
+  /// The candidates whose offer has crossed a suspect link, on which not even the kernel answers.
+  std::vector<GatewayId> suspect_ids;
   /// Version 0.3.0 neither announces these nor passes them on.
   std::map<GatewayId, OfferDetails> details;
   /// For IPv6, the learned prefixes that need a locator, and the others inside those. An inner one precedes.
