@@ -19,7 +19,7 @@ void CloneDetector::handle_hint(const CloneHint& hint) {
   }
   if (endpoint_.signer.get_uptime(now) >= kMaxRecoveryUptime || suspects_.size() >= kMaxCloneSuspects) return;
   suspects_.try_emplace(hint.locator, now + kMaxConfirmInterval);
-  next_repetition_ = std::min(next_repetition_, now + kCloneProbeInterval);
+  next_repetition_ = std::min(next_repetition_, now + kLookupTimeout);
 }
 
 void CloneDetector::repeat_probes(bool has_correspondents) {
@@ -35,7 +35,8 @@ void CloneDetector::repeat_probes(bool has_correspondents) {
   if (now < next_repetition_) return;
   std::erase_if(suspects_, [&](const auto& suspect) { return !has_correspondents || suspect.second < now; });
   for (const auto& [locator, end_time] : suspects_) endpoint_.send_datagram(locator, {.query = make_probe()});
-  next_repetition_ = suspects_.empty() ? kNever : now + kCloneProbeInterval;
+  // A partition may have dropped the probe.
+  next_repetition_ = suspects_.empty() ? kNever : now + kLookupTimeout;
 }
 
 bool CloneDetector::handle_answer(const LocatorRecord& answer) {

@@ -15,7 +15,7 @@ void CorrespondentRecovery::handle_correspondents(const std::vector<Corresponden
   for (const Correspondent& correspondent : correspondents) {
     if (move_notifier_.is_full()) return;
     if (!resolver_.contact_correspondent(correspondent, next_contact_)) continue;
-    move_notifier_.add_correspondent(correspondent.id, next_contact_ + kRecoveryUpdateDelay);
+    move_notifier_.add_correspondent(correspondent.id, next_contact_ + kMaxOrdinaryRoundTrip);
     next_contact_ += kRecoverySpacing;
   }
 }
@@ -25,7 +25,7 @@ void CorrespondentRecovery::poll() {
   if (context_.now < next_search_) return;
   // The correspondents in the queue need no query, and further ones would only lengthen it.
   if (attempt_count_ == 0 && resolver_.has_queued_contacts() && context_.now < end_time_) {
-    next_search_ = start_time_ = context_.now + kRecoveryUpdateDelay;
+    next_search_ = start_time_ = context_.now + kMaxOrdinaryRoundTrip;
     return;
   }
   clone_detector_.start_search(attempt_count_);

@@ -303,7 +303,7 @@ void Directory::schedule_placement() {
   const bool is_returning_leaf = groups_.get_summaries().size() == 1 &&
                                  context_.now < groups_.get_new_neighbor_time() + kLeafReturnPeriod;
   const Duration delay =
-      next_republication_ == kNever || is_returning_leaf ? kFirstPlacementDelay : kPlacementDelay;
+      next_republication_ == kNever || is_returning_leaf ? kRouteSettlingTime : kPlacementDelay;
   first_change_ = std::min(first_change_, context_.now);
   next_placement_ = std::min(context_.now + delay, first_change_ + 5 * delay);
 }
@@ -311,7 +311,7 @@ void Directory::schedule_placement() {
 void Directory::update_placement() {
   // A node that is cut off keeps its placements, which are probably right again when it returns.
   if (groups_.get_summaries().empty() && next_republication_ != kNever) {
-    next_placement_ = context_.now + kFirstPlacementDelay;
+    next_placement_ = context_.now + kRouteSettlingTime;
     first_change_ = kNever;
     next_republication_ = std::max(next_republication_, next_placement_);
     return;
@@ -372,7 +372,7 @@ std::int64_t Directory::get_network_node_count() const {
 void Directory::schedule_clone_search(std::int64_t node_count) {
   const Duration window = kCloneSearchSpacing * (node_count + 1);
   first_clone_search_ =
-      context_.now + kFirstPlacementDelay + Duration(context_.random.draw_below(window.count()));
+      context_.now + kRouteSettlingTime + Duration(context_.random.draw_below(window.count()));
 }
 
 void Directory::poll_clone_searches() {

@@ -17,7 +17,7 @@ void GatewayRegistry::observe_routes() {
 }
 
 void GatewayRegistry::schedule_update() {
-  if (next_update_ == kNever) next_update_ = endpoint_.context.now + kFirstPlacementDelay;
+  if (next_update_ == kNever) next_update_ = endpoint_.context.now + kRouteSettlingTime;
 }
 
 void GatewayRegistry::update_gateways() {
@@ -43,7 +43,7 @@ void GatewayRegistry::update_gateways() {
     backoff_.reset();
     // All nodes see a change of their gateway at once.
     next_registration_ =
-        endpoint_.context.now + Duration(endpoint_.context.random.draw_below(kFirstPlacementDelay.count()));
+        endpoint_.context.now + Duration(endpoint_.context.random.draw_below(kRouteSettlingTime.count()));
   }
 }
 

@@ -12,9 +12,10 @@ inline constexpr int kHomeLevel = 2;
 inline constexpr std::size_t kReplicaCount = 2;
 /// Records move once the routes have been unchanged for this long, and at the latest after 5 times as long.
 inline constexpr Duration kPlacementDelay = 300ms;
-/// The same for a node that has not published yet, which keeps the directory out of a cold start.
-inline constexpr Duration kFirstPlacementDelay = 1s;
-/// For this long after its link has come up, a leaf uses kFirstPlacementDelay too.
+/// The same for a node that has not published yet, which keeps the directory out of a cold start. It is also
+/// the time from a change of the routes until they are compared with the correspondents and the gateways.
+inline constexpr Duration kRouteSettlingTime = 1s;
+/// For this long after its link has come up, a leaf uses kRouteSettlingTime too.
 inline constexpr Duration kLeafReturnPeriod = 10s;
 /// A new placement follows changes that may lose the hand-over of a record, so it is repeated once.
 inline constexpr Duration kRepeatDelay = 4s;
@@ -28,6 +29,8 @@ inline constexpr std::size_t kMaxStoredRecords = 4096;
 inline constexpr std::size_t kMaxRecordsPerOwner = 6;
 
 // Lookups.
+/// It is also the greatest age of a delivered packet, and the interval of the queries to an owner without a
+/// route and of the probes of a possible clone. A wait inside a lookup takes at most half of it.
 inline constexpr Duration kLookupTimeout = 3s;
 /// A failed lookup is also cached for this long.
 inline constexpr Duration kLookupRetryInterval = 250ms;
@@ -35,7 +38,6 @@ inline constexpr Duration kLookupRetryInterval = 250ms;
 inline constexpr std::size_t kFirstExtendedAttempt = 2;
 /// A search grows with the number of networks. With many, its repetitions are this far apart per network.
 inline constexpr Duration kSearchIntervalPerNetwork = 50ms;
-inline constexpr Duration kMaxSearchInterval = 1500ms;
 /// These replace kLookupRetryInterval if nothing waits for the lookup, whose timeout grows in proportion.
 inline constexpr Duration kConfirmRetryInterval = 2s;
 inline constexpr Duration kReverseRetryInterval = 5s;
@@ -46,6 +48,9 @@ inline constexpr Duration kMaxRetryTimeout = 6s;
 inline constexpr int kLookupAgeFactor = 2;
 /// The round trip of a lookup that is older than kMaxRetryTimeout, and must have been lost.
 inline constexpr Duration kDefaultRoundTrip = 500ms;
+/// A message without a reply counts as lost after this time, where a measured round trip must not delay the
+/// next step.
+inline constexpr Duration kMaxOrdinaryRoundTrip = 1s;
 /// A longer round trip may include a queue that is still growing, so a multiple of the excess is added.
 inline constexpr Duration kMaxUnqueuedRoundTrip = 150ms;
 inline constexpr int kQueueMarginFactor = 6;
@@ -69,18 +74,13 @@ inline constexpr Duration kFirstConfirmInterval = 5s;
 /// On a slow path the interval is this multiple of the retry timeout, up to the maximum.
 inline constexpr int kConfirmTimeoutCount = 30;
 inline constexpr Duration kMaxConfirmInterval = 60s;
-/// While packets to a locator find no route, its owner is queried at about this interval.
-inline constexpr Duration kUnreachableQueryInterval = 3s;
-/// From a change of this node's routes until it compares them with the locators of its correspondents.
-inline constexpr Duration kLocatorCheckInterval = 1s;
+/// Of an entry and of its kernel route. If the route is still in use, the next packet restores it.
 inline constexpr Duration kCorrespondentLifetime = 120s;
-/// A kernel route is removed after this time. If it is still in use, the next packet restores it.
-inline constexpr Duration kTunnelRouteLifetime = 120s;
 /// A node multiplies the interval of confirmations by one more for each this many correspondents, up to the
 /// maximum. Its confirmations thus stay below 70 a second.
 inline constexpr std::size_t kCorrespondentsPerIntervalFactor = 1500;
 inline constexpr std::uint8_t kMaxIntervalFactor = 5;
-/// Up to this count the factor is at most 2. A greater one also multiplies the two lifetimes above.
+/// Up to this count the factor is at most 2. A greater one also multiplies kCorrespondentLifetime.
 inline constexpr std::size_t kMaxShortLivedCorrespondents = 4096;
 /// A gateway with 6,000 clients may be the standby of as many.
 inline constexpr std::size_t kMaxCorrespondents = 12288;
@@ -91,8 +91,6 @@ inline constexpr std::size_t kMaxOrdinaryLookupCount = 64;
 /// With more unresolved addresses, a gateway's lookup for a packet from the Internet waits for the owner's
 /// query.
 inline constexpr std::size_t kMaxEagerReplyLookupCount = 2;
-/// An older user packet is not delivered, whether it has waited for a lookup or for a stalled daemon.
-inline constexpr Duration kMaxPacketAge = kLookupTimeout;
 inline constexpr std::size_t kMaxBufferedPacketsPerLookup = 128;
 inline constexpr std::size_t kMaxBufferedBytes = 320 << 10;
 /// A full buffer drops packets of this age before a new one. A burst thus keeps its start, and a flow resumes
@@ -119,10 +117,6 @@ inline constexpr int kUpdateBurstDivisor = 5;
 /// A correspondent is looked up after this many unacknowledged updates, or after this time.
 inline constexpr int kUpdateCountBeforeLookup = 4;
 inline constexpr Duration kUpdateLookupDelay = 4s;
-/// On a path of any round trip, one repetition leaves within kMinDrainHold.
-inline constexpr Duration kMaxFirstUpdateTimeout = 1s;
-/// The same after a change of network, when the old locator drains for longer.
-inline constexpr Duration kMaxFirstMergeUpdateTimeout = 2s;
 /// An unacknowledged update postpones the drain of an old locator for this long after its first transmission.
 /// A joiner may wait for the slot, except after a change of network.
 inline constexpr Duration kMaxDrainHold = 8s;
@@ -139,8 +133,6 @@ inline constexpr Duration kMaxTotalDrainHold = 25s;
 inline constexpr std::size_t kMinUpdateWindow = 4;
 inline constexpr std::size_t kInitialUpdateWindow = 16;
 inline constexpr Duration kMaxUpdateQueueDelay = 100ms;
-/// An unacknowledged update counts as in flight for its retry timeout, and at least this long.
-inline constexpr Duration kMinUpdateFlightTime = 1s;
 /// Nodes that move together may share a slow link, so each spaces its updates by this time per node at first.
 inline constexpr Duration kUpdateSpacingPerMover = 20ms;
 inline constexpr Duration kMaxInitialUpdateSpacing = 400ms;
@@ -162,8 +154,6 @@ inline constexpr Duration kMovedCorrespondentDelay = 30s;
 inline constexpr std::size_t kMaxCachedRequesters = 1024;
 /// A node recovers correspondents for this long after its first locator. By then their entries have expired.
 inline constexpr Duration kRecoveryPeriod = kCorrespondentLifetime + kMaxConfirmInterval;
-/// A recovered correspondent gets updates after this time, until it acknowledges the new incarnation.
-inline constexpr Duration kRecoveryUpdateDelay = 1s;
 /// A later search of a node for its own address is only one for clones.
 inline constexpr Duration kMaxRecoveryUptime = 5min;
 /// Between the first queries of two recovered correspondents, so that thousands do not overflow a queue.
@@ -177,11 +167,6 @@ inline constexpr std::uint64_t kCloneHintSampleSize = 16;
 /// A proven incarnation has one and a half round trips plus this margin to answer, up to the maximum, before
 /// a later one replaces it.
 inline constexpr Duration kSuccessionMargin = 20ms;
-inline constexpr Duration kMaxSuccessionDelay = 1s;
-/// A restarted node with correspondents repeats an unanswered probe, which a partition may have dropped.
-/// After kMaxConfirmInterval, an original has failed to confirm its own routes, and searches for their
-/// owners.
-inline constexpr Duration kCloneProbeInterval = 3s;
 inline constexpr std::size_t kMaxCloneSuspects = 4;
 /// Hints of one locator share a probe for this long. After a reboot, every replica names the former locator,
 /// whose routes may loop.
@@ -201,7 +186,6 @@ inline constexpr Duration kTentativePeriod = 10s;
 /// A first answer that is tentative waits for this time plus some round trips, up to the maximum.
 inline constexpr Duration kTentativeAnswerDelay = 400ms;
 inline constexpr int kTentativeRoundTripCount = 4;
-inline constexpr Duration kMaxTentativeAnswerDelay = 1500ms;
 /// A node with a stored key looks itself up within this time multiplied by the node count of its network.
 inline constexpr Duration kCloneSearchSpacing = 250ms;
 /// A repeated search follows this delay plus a jitter of up to the spacing multiplied by the node count.

@@ -23,7 +23,7 @@ const KernelRoute* find_locator_route(const KernelTable& kernel_table, const Ipv
 }
 
 void LocatorMonitor::handle_route_change() {
-  if (!resolver_.is_empty()) next_check_ = std::min(next_check_, context_.now + kLocatorCheckInterval);
+  if (!resolver_.is_empty()) next_check_ = std::min(next_check_, context_.now + kRouteSettlingTime);
 }
 
 void LocatorMonitor::handle_new_locator(StableId id) {

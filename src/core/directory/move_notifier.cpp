@@ -11,7 +11,8 @@ constexpr Duration kBatchInterval = 5ms;
 
 void MoveNotifier::start_updates(bool has_changed_network, std::uint32_t mover_count,
                                  const std::optional<BlockMove>& block_move) {
-  max_first_timeout_ = has_changed_network ? kMaxFirstMergeUpdateTimeout : kMaxFirstUpdateTimeout;
+  // One repetition leaves within kMinDrainHold. After a change of network, the old locator drains for longer.
+  max_first_timeout_ = has_changed_network ? 2 * kMaxOrdinaryRoundTrip : kMaxOrdinaryRoundTrip;
   max_hold_ = has_changed_network ? kMaxMergeDrainHold : kMaxDrainHold;
   move_uptime_ = endpoint_.signer.get_uptime(context_.now);
   const Updates unacknowledged = std::exchange(pending_, {});
@@ -164,7 +165,7 @@ void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingU
   const bool expects_reply = update.is_responsive && resolver_.is_routed(id);
   if (expects_reply) pacer_.record_transmission(context_.now);
   update.flight_end =
-      context_.now + (expects_reply ? std::max(timeout, kMinUpdateFlightTime) : kUpdateRetryInterval);
+      context_.now + (expects_reply ? std::max(timeout, kMaxOrdinaryRoundTrip) : kUpdateRetryInterval);
   update.send_time = context_.now + std::max(timeout, update.backoff.take_interval());
   if (++update.sent_count == 1) {
     update.send_time = std::min(update.send_time, context_.now + max_first_timeout_);

@@ -93,7 +93,7 @@ class MoveNotifier {
   Instant drain_hold_end_{};
   /// The deadline of a locator that expires within kUnspacedUpdatePeriod, if there is one.
   Instant expiry_ = kNever;
-  Duration max_first_timeout_ = kMaxFirstUpdateTimeout;
+  Duration max_first_timeout_ = kMaxOrdinaryRoundTrip;
   Duration max_hold_ = kMaxDrainHold;
   std::size_t window_size_ = kInitialUpdateWindow;
   UpdatePacer pacer_;

@@ -33,7 +33,7 @@ bool Resolver::adopt_route(StableId id, const Ipv6Address& locator) {
   }
   unresolved_ids_.erase(id);
   entry->locator = locator;
-  entry->route_expiry = context_.now + kTunnelRouteLifetime;
+  entry->route_expiry = context_.now + kCorrespondentLifetime;
   entry->expiry = context_.now + kCorrespondentLifetime;
   start_lookup(*entry, locator);
   return true;
@@ -90,7 +90,7 @@ void Resolver::buffer_packet(Entry& entry, ByteSpan packet, Duration age) {
   if (exceeds_share())
     endpoint_.overloads.record_overload(context_.now, "the buffer of first packets is full", source);
   while (is_full() && !entry.packets.empty() &&
-         entry.packets.front().expiry - kMaxPacketAge + kMinBufferTime <= context_.now) {
+         entry.packets.front().expiry - kLookupTimeout + kMinBufferTime <= context_.now) {
     release_buffer(entry.packets.front().content);
     entry.packets.erase(entry.packets.begin());
     ++endpoint_.counters.dropped_packet_count;
@@ -99,7 +99,7 @@ void Resolver::buffer_packet(Entry& entry, ByteSpan packet, Duration age) {
     ++endpoint_.counters.dropped_packet_count;
     return;
   }
-  entry.packets.push_back({{packet.begin(), packet.end()}, context_.now - age + kMaxPacketAge});
+  entry.packets.push_back({{packet.begin(), packet.end()}, context_.now - age + kLookupTimeout});
   buffered_size_ += packet.size();
   buffered_sizes_[source] += packet.size();
 }
@@ -441,7 +441,7 @@ void Resolver::handle_first_answer(StableId id, Entry& entry, const Answer& answ
     const Duration round_trip = answer.round_trip.value_or(Duration{});
     lookup.succession_time =
         context_.now +
-        std::min(kTentativeAnswerDelay + kTentativeRoundTripCount * round_trip, kMaxTentativeAnswerDelay);
+        std::min(kTentativeAnswerDelay + kTentativeRoundTripCount * round_trip, kLookupTimeout / 2);
     // The first attempt may have gone only to the sender of `answer`.
     lookup.next_attempt = context_.now;
     schedule_poll(entry, context_.now);
@@ -467,7 +467,7 @@ void Resolver::accept_answer(StableId id, Entry& entry, const Answer& answer) {
   entry.round_trip = answer.round_trip.value_or(entry.round_trip);
   entry.incarnation_start_time = answer.start_time;
   entry.proof_time = answer.query_time;
-  entry.succession_delay = std::min(entry.round_trip * 3 / 2 + kSuccessionMargin, kMaxSuccessionDelay);
+  entry.succession_delay = std::min(entry.round_trip * 3 / 2 + kSuccessionMargin, kMaxOrdinaryRoundTrip);
   entry.next_confirmation = context_.now + context_.random.add_jitter(get_confirm_interval(
                                                entry, answer.record.incarnation != entry.incarnation));
   extend_entry(entry);
@@ -579,7 +579,7 @@ void Resolver::install_route(StableId id, Entry& entry) {
   endpoint_.output.routes[get_stable_prefix(id)] = entry.locator;
   entry.route_time = context_.now;
   if (entry.route_expiry != kNever) return;
-  entry.route_expiry = context_.now + kTunnelRouteLifetime * to_lifetime_factor(entry.interval_factor);
+  entry.route_expiry = context_.now + kCorrespondentLifetime * to_lifetime_factor(entry.interval_factor);
   schedule_poll(entry, entry.next_confirmation);
 }
 
@@ -601,7 +601,7 @@ Resolution Resolver::route_id(StableId id, const std::optional<Ipv6Address>& hin
   }
   if (entry == nullptr || !entry->locator) return resolve_id(id);
   if (entry->route_expiry == kNever) install_route(id, *entry);
-  entry->route_expiry = context_.now + kTunnelRouteLifetime * to_lifetime_factor(entry->interval_factor);
+  entry->route_expiry = context_.now + kCorrespondentLifetime * to_lifetime_factor(entry->interval_factor);
   return {Resolution::State::kResolved, *entry->locator};
 }
 
@@ -616,11 +616,11 @@ void Resolver::handle_unreachable_locator(StableId id) {
   const auto found = entries_.find(id);
   if (found == entries_.end()) return;
   Entry& entry = found->second;
-  entry.unrouted_end = context_.now + kUnreachableQueryInterval;
+  entry.unrouted_end = context_.now + kLookupTimeout;
   if (entry.route_expiry == kNever) return;
   Instant& due_time = entry.lookup ? entry.lookup->next_attempt : entry.next_confirmation;
-  due_time = std::min(
-      due_time, entry.query_time + std::max(kUnreachableQueryInterval, to_retry_timeout(entry.round_trip)));
+  due_time =
+      std::min(due_time, entry.query_time + std::max(kLookupTimeout, to_retry_timeout(entry.round_trip)));
   schedule_poll(entry, due_time);
 }
 
@@ -657,7 +657,7 @@ bool Resolver::restart_lookups(bool has_moved) {
 }
 
 void Resolver::set_network_count(std::int64_t count) {
-  const Duration interval = std::min(count * kSearchIntervalPerNetwork, kMaxSearchInterval);
+  const Duration interval = std::min(count * kSearchIntervalPerNetwork, kLookupTimeout / 2);
   search_interval_ = interval > kLookupRetryInterval ? interval : Duration{};
 }
 

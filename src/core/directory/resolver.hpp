@@ -104,7 +104,7 @@ class Resolver {
   [[nodiscard]] std::vector<StableId> list_correspondents() const;
   /// Returns whether `id` has sent a message since its last failed lookup, or a recent query.
   [[nodiscard]] bool is_responsive(StableId id) const;
-  /// Returns false for kUnreachableQueryInterval after handle_unreachable_locator, unless a record of `id`
+  /// Returns false for kLookupTimeout after handle_unreachable_locator, unless a record of `id`
   /// arrives.
   [[nodiscard]] bool is_routed(StableId id) const;
   /// Returns when this node last answered a query of the correspondent `id`.
@@ -142,7 +142,7 @@ class Resolver {
 
   struct BufferedPacket {
     Bytes content;
-    /// When it reaches kMaxPacketAge.
+    /// When it reaches kLookupTimeout.
     Instant expiry;
   };
 

@@ -56,7 +56,7 @@ TEST_F(ResolverTest, FlowThatOverflowsTheBufferResumesWithoutAGap) {
 
 TEST_F(ResolverTest, AnswerThatIsReadAfterAStallReleasesNoOldPacket) {
   const LocatorRecord answer = client.request_answer(server);
-  client.context.now += kMaxPacketAge + 1ms;
+  client.context.now += kLookupTimeout + 1ms;
   client.resolver.handle_answer(answer);
   const DirectoryOutput output = client.poll();
   EXPECT_EQ(output.routes.at(get_stable_prefix(server.id)), make_locator(2));
@@ -297,10 +297,10 @@ TEST_F(ResolverTest, BurstOfRepliesFromTheInternetWaitsForTheQueriesOfItsReceive
 TEST_F(ResolverTest, IdleEntryExpiresAlthoughItsOwnerAnswers) {
   client.resolver.handle_answer(client.request_answer(server));
   bool has_route = false;
-  for (Duration elapsed{}; elapsed <= kTunnelRouteLifetime + kCorrespondentLifetime; elapsed += 1s) {
+  for (Duration elapsed{}; elapsed <= 2 * kCorrespondentLifetime; elapsed += 1s) {
     const DirectoryOutput output = client.poll(1s);
     for (const auto& [prefix, locator] : output.routes) has_route = locator.has_value();
-    ASSERT_EQ(has_route, elapsed + 1s < kTunnelRouteLifetime);
+    ASSERT_EQ(has_route, elapsed + 1s < kCorrespondentLifetime);
     for (const DirectDatagram& datagram : output.datagrams) {
       const auto message = decode_message<DirectMessage>(datagram.payload).value_or(DirectMessage{});
       client.resolver.handle_answer(
@@ -839,7 +839,7 @@ TEST_F(SuccessionTest, IncarnationThatStillHasARouteGetsTimeForRetries) {
   const RecordSigner& signer = later_incarnation.endpoint.signer;
   client.resolver.handle_answer(signer.sign_answer(later_incarnation.context.now, nonces.at(make_locator(9))),
                                 {}, true, true);
-  EXPECT_TRUE(client.poll(kMaxSuccessionDelay).routes.empty());
+  EXPECT_TRUE(client.poll(kMaxOrdinaryRoundTrip).routes.empty());
   EXPECT_EQ(client.poll(kLookupTimeout).routes.at(get_stable_prefix(server.id)), make_locator(9));
 }
 
@@ -878,20 +878,20 @@ struct ProvenCloneTest : SuccessionTest {
 
 TEST_F(ProvenCloneTest, OneLostAnswerGivesNoRouteToTheClone) {
   answer_query(later_incarnation);
-  EXPECT_TRUE(client.poll(kMaxSuccessionDelay).routes.empty());
+  EXPECT_TRUE(client.poll(kMaxOrdinaryRoundTrip).routes.empty());
   EXPECT_EQ(client.poll(kLookupTimeout).routes.at(get_stable_prefix(server.id)), make_locator(9));
 }
 
 TEST_F(ProvenCloneTest, IncarnationThatHasYieldedGetsNoExtraTime) {
   report_yield();
   answer_query(later_incarnation);
-  EXPECT_EQ(client.poll(kMaxSuccessionDelay).routes.at(get_stable_prefix(server.id)), make_locator(9));
+  EXPECT_EQ(client.poll(kMaxOrdinaryRoundTrip).routes.at(get_stable_prefix(server.id)), make_locator(9));
 }
 
 TEST_F(ProvenCloneTest, YieldEndsTheExtraTimeOfAWaitingSuccessor) {
   answer_query(later_incarnation);
   report_yield();
-  EXPECT_EQ(client.poll(kMaxSuccessionDelay).routes.at(get_stable_prefix(server.id)), make_locator(9));
+  EXPECT_EQ(client.poll(kMaxOrdinaryRoundTrip).routes.at(get_stable_prefix(server.id)), make_locator(9));
 }
 
 TEST_F(SuccessionTest, DelayedAnswerDoesNotMakeASuccessorAClone) {

@@ -1,12 +1,10 @@
 #include "gateway/echo_prober.hpp"
 
+#include "directory/limits.hpp"
 #include "directory/record.hpp"
 
 namespace vento {
 namespace {
-
-/// For this long, a client tests which addresses answer through a new gateway.
-constexpr Duration kEchoVerificationTime = 3s;
 
 bool has_address(const std::vector<Ipv6Address>& addresses, const Ipv6Address& address) {
   return std::ranges::find(addresses, address) != addresses.end();
@@ -17,7 +15,8 @@ bool has_address(const std::vector<Ipv6Address>& addresses, const Ipv6Address& a
 std::vector<Ipv6Address> EchoProber::poll(Instant now, const Subject& subject, bool is_needed,
                                           const AddressLister& list_addresses) {
   if (subject.gateway != subject_.gateway) *this = {};
-  if (std::exchange(subject_, subject) != subject) verification_end_ = now + kEchoVerificationTime;
+  // The first echo request through a new gateway may wait for a lookup.
+  if (std::exchange(subject_, subject) != subject) verification_end_ = now + kLookupTimeout;
   if (subject.gateway == 0 || (!is_needed && now >= verification_end_)) return {};
   addresses_ = list_addresses();
   std::erase_if(verified_addresses_,

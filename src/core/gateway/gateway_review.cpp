@@ -12,8 +12,7 @@ constexpr Duration kMinOfferAge = 30s;
 constexpr Duration kDeadLineHold = 30min;
 /// A gateway that has served for this long has no record of failures.
 constexpr Duration kMaxHold = 4h;
-/// After a voluntary change.
-constexpr Duration kMinSelectionTime = 5min;
+/// A voluntary change lasts at least as long as the report that it is based on.
 constexpr Duration kReportLifetime = 5min;
 /// A short call can end in this time. A VPN never does, and would keep the drain from ending.
 constexpr Duration kFlowDrainTimeout = 5min;
@@ -95,7 +94,7 @@ void GatewayReview::record_change(Instant now, GatewayId gateway) {
   gateway_ = gateway;
   if (gateway != 0) candidates_.try_emplace(gateway);
   selection_time_ = former_traffic_time_ = now;
-  next_review_ = now + (is_voluntary ? kMinSelectionTime : Duration{}) +
+  next_review_ = now + (is_voluntary ? kReportLifetime : Duration{}) +
                  kReviewInterval * static_cast<int>(seed_ % 1024) / 1024;
   asked_gateway_ = 0;
   was_better_ = false;

@@ -1,11 +1,12 @@
 #include "gateway/gateway_selector.hpp"
 
+#include "directory/limits.hpp"
+
 namespace vento {
 namespace {
 
 /// Five probes must be lost while packets wait for an answer. Twice the round trip is added.
 constexpr Duration kTrafficTimeout = 900ms;
-constexpr Duration kMaxRoundTrip = 3s;
 /// Without such packets, the gateway's daemon has time to restart.
 constexpr Duration kIdleTimeout = 10s;
 /// Other gateways are probed this long before the timeout. One must have answered for half of that time, so
@@ -153,14 +154,14 @@ std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
   // A gateway queues its key agreements. Asking the others would make each of them do the same work.
   const bool is_queued = !is_confirmed() && input.is_first_contact && has_offer(gateway_) &&
                          !has_gateway(input.suspect_ids, gateway_);
-  if (is_queued && failure_time_ != kNever && now < selection_time_ + kMaxRoundTrip)
+  if (is_queued && failure_time_ != kNever && now < selection_time_ + kLookupTimeout)
     failure_time_ = std::max(failure_time_, now + get_timeout());
   if (failure_time_ != kNever) silence_start_ = std::min(silence_start_, now);
   if (now >= failure_time_) handle_failure(now, input);
   std::vector<GatewayId> targets = list_probe_targets(now, input);
   if (is_queued && targets.size() > 1) {
     const std::vector<GatewayId> ids = list_eligible_gateways(now, input);
-    const std::int64_t turn = std::max<std::int64_t>((now - selection_time_) / kMaxRoundTrip - 1, 0);
+    const std::int64_t turn = std::max<std::int64_t>((now - selection_time_) / kLookupTimeout - 1, 0);
     targets = {ids[turn % ids.size()], gateway_};
   }
   if (input.has_sent && poll_standby(now) && !has_gateway(targets, standby_)) targets.push_back(standby_);
@@ -177,7 +178,7 @@ std::vector<GatewayId> GatewaySelector::list_eligible_gateways(Instant now, cons
   // timeouts of a lookup. The extension by echo replies counts towards that, which keeps an outage under 12
   // s.
   if (failure_time_ != kNever &&
-      now + echo_extension_ >= failure_time_ + kMaxRoundTrip * static_cast<int>(1024 + nonce_ % 1024) / 1024)
+      now + echo_extension_ >= failure_time_ + kLookupTimeout * static_cast<int>(1024 + nonce_ % 1024) / 1024)
     return ids;
   std::uint32_t min_cost = UINT32_MAX;
   for (const auto& [id, cost] : input.costs) {
@@ -270,7 +271,7 @@ void GatewaySelector::handle_failure(Instant now, const Input& input) {
   // The routes confirm the failure, and the hop-by-hop route needs no answer from behind a lossy path.
   if (!is_ipv4_ && is_confirmed() && !has_refused_ && !has_gateway(candidates_, gateway_) &&
       has_gateway(eligible_ids, input.routed_gateway.value_or(0)) &&
-      now >= std::max(failure_time_, offer_change_time_) + kMaxRoundTrip) {
+      now >= std::max(failure_time_, offer_change_time_) + kLookupTimeout) {
     replace_gateway(now, input.routed_gateway.value_or(0), 0);
     return;
   }
@@ -352,7 +353,7 @@ bool GatewaySelector::is_former_gateway_usable(Instant now) const {
   const auto& former = former_gateway_;
   return former.id != 0 &&
          (former.failure_time == kNever ||
-          (former.has_accepted && now < former.failure_time - kRouteRetentionTime + kMaxRoundTrip));
+          (former.has_accepted && now < former.failure_time - kRouteRetentionTime + kLookupTimeout));
 }
 
 bool GatewaySelector::handle_refusal(Instant now, bool is_temporary) {
@@ -395,7 +396,7 @@ bool GatewaySelector::handle_reply(Instant now, GatewayId sender, const SessionM
   }
   // One sample may include a lookup or a busy daemon, so the first is repeated and the lower of two counts.
   const Duration sample =
-      std::clamp(now.time_since_epoch() - reply.timestamp, Duration::zero(), kMaxRoundTrip);
+      std::clamp(now.time_since_epoch() - reply.timestamp, Duration::zero(), kLookupTimeout);
   const std::optional<Duration> previous_sample = std::exchange(last_sample_, sample);
   round_trip_ = std::min(sample, previous_sample.value_or(sample));
   if (!is_accepted) return handle_refusal(now, reply.is_temporary);

@@ -10,7 +10,7 @@ namespace vento {
 /// An idle client renews its session at this interval, and a gateway keeps an IPv4 lease for over two of
 /// them.
 inline constexpr Duration kSessionRenewalInterval = 6h;
-inline constexpr Duration kIpv4LeaseLifetime = 13h;
+inline constexpr Duration kIpv4LeaseLifetime = 2 * kSessionRenewalInterval + 1h;
 
 /// A translator keeps an idle TCP connection for this long (RFC 5382).
 inline constexpr Duration kConnectionLifetime = 124min;

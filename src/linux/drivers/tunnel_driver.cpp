@@ -211,7 +211,7 @@ void TunnelDriver::disable_tunnel(const std::string& error) {
 
 // TCP would take the delay of such a packet for the round trip, and wait as long after each later loss.
 void TunnelDriver::discard_stale_packets(Instant now) {
-  if (now - std::exchange(last_wakeup_time_, now) < kMaxPacketAge || !is_active()) return;
+  if (now - std::exchange(last_wakeup_time_, now) < kLookupTimeout || !is_active()) return;
   std::array<std::uint8_t, kTunnelMtu> buffer{};
   for (std::uint32_t count = 0; count < kLookupQueueLength; ++count) {
     if (read(lookup_device_.get(), buffer.data(), buffer.size()) < 0) return;

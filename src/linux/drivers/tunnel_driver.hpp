@@ -78,7 +78,7 @@ class TunnelDriver {
                   const std::optional<Ipv6Address>& address);
   void close_lookup_device();
   void disable_tunnel(const std::string& error);
-  /// Empties the queue of the lookup device if the daemon has not run for kMaxPacketAge.
+  /// Empties the queue of the lookup device if the daemon has not run for kLookupTimeout.
   void discard_stale_packets(Instant now);
   void receive_user_packets();
   void receive_datagrams();

@@ -115,7 +115,7 @@ void Fragmenter::encapsulate_packet(ByteSpan packet, const Ipv6Address& locator)
 }
 
 void Fragmenter::remove_expired_packets(Instant now) {
-  while (!sent_packets_.empty() && now - sent_packets_.front().send_time > kMaxPacketAge)
+  while (!sent_packets_.empty() && now - sent_packets_.front().send_time > kLookupTimeout)
     sent_packets_.pop_front();
 }
 
