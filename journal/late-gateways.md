@@ -58,6 +58,9 @@ A notice cannot slow those homes. They would have to back off by themselves, or 
 The first version waited 10 to 50 s, at every home. With real daemons, a single home whose two near gateways failed then waited 10 to 45 s instead of 1.6. The wait now needs a gateway with 32 clients, and is short enough for an outage of under 12 s.
 If the near gateways are late for longer, a crowd still crosses the bridge, and returns only with its reviews. The second real run at full size had the long wait.
 
+The wait had two faults. Echo replies of a gateway without a daemon postponed its start by 10 s, so a failover took 17 s; they now count towards it. And a near gateway that had died with the present one was awaited too.
+A suspect offer now ends the wait, since a link is suspect only if the neighbor's kernel is silent. Pinging the near gateways would give the same evidence about 0.5 s sooner on an idle link, and was not built.
+
 ## First packets through the tunnel
 
 Not built. An idle home could install its tunnel route from the announced locator, but the hop-by-hop path has to stay for gateways and relays of 0.3.0, which pass on no locator.

@@ -1,0 +1,46 @@
+# Lookups that need no daemon on the path
+
+## Problem
+
+After the power loss of [three valleys](three-valleys-at-peak.md), first lookups failed for up to 104 s. The routes and the CPU of the second real run were replayed for the 194 flows that were still out 12 s after the return:
+
+| Their routes 25 s after the return, when some had recovered | Flows |
+|---|--:|
+| Both locators routed, and a daemon on the path above 85% of its CPU | 95 |
+| Both routed, and no such daemon on the flow's own path | 10 |
+| The owner routed, but not the requester, mostly in a small network that was not admitted | 22 |
+| The owner not routed | 61 |
+
+A search is relayed by every daemon on its way. In a simulated copy, one took 18 s across the mesh, while the datagrams between the same nodes took 0.2 s. Late daemons also make their links look slow and saturated,
+so each poll passed one search. Separately, a search enters only one part of a split group, and all nodes asked the same exporter.
+
+## Options
+
+Simulated, one seed each: `three-valleys` with the peak profile and 580 nodes, all up, and 56 without power for 40 s. About 200 further flows of 1 packet/s start during the fault or come from the failed routers.
+A failure is a packet to a stable address that is late or lost while the walks between both locators succeed. The table counts those in sequences of three or more, and the longest sequence.
+
+| Option | Late daemons: 30 MIPS, groups of 16 and 8 | Splits: groups of 8 and 6, until the return | Verdict |
+|---|--:|--:|---|
+| Before | 1,024; 30 s | 75 and 129; 19 and 25 s (two builds) | |
+| Batches of 8,000 bytes instead of 500 on fast links | 1,034; 34 s | Not run | Reverted. The backlog moves to the next late daemon |
+| Each node starts at another exporter, and uses the exports inside groups | Not run | 44; 17 s | Kept, for meshes without a gateway |
+| Near gateways as registries | 444; 22 s | 0; 1 s | Chosen |
+| That with the larger batches | 400; 24 s | Not run | Within the noise |
+| That with the exporters | Not run | 0; 2 s | The present code |
+
+| Not built | Why |
+|---|---|
+| Ask every exporter | 500 exports, for each search of each of 570 dead routers |
+| An anycast address for each group | The kernels would skip the transit daemons, but a group's nearest member is usually the busy hub |
+| Store the correspondents' locators on disk | The servers had renumbered too |
+| Register with every near gateway, and ask one | A merge would cost each gateway a datagram from every node of its valley. Queries cost only after a failure |
+| Signed registrations | 1.4 million instructions for each mover, at the gateway. A false one costs a datagram, and disables only this second way |
+
+The wrong guess was that the small networks were the cause: 94 of the 105 requesters with both routes were in large ones.
+
+## What stands in the way
+
+- The 14 longest remaining failures all cross a bridge out of the overloaded valley. The search has to reach the bridge through the daemons, because datagrams to distant gateways would take the bridge without pacing:
+  200 failing lookups would send about 20 kB/s to each of them.
+- A requester whose own locator has no route gets no answer. Its users would get no reply either, but a one-way flow would work.
+- A mesh without a gateway, or with gateways of 0.3.0, has only the search.
