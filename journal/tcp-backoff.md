@@ -41,3 +41,9 @@ All four cases of `test_connections_of_a_home_do_not_back_off` fail without that
 TCP still backs off if the sender's daemon is stopped, or learns nothing of the outage, as when only the return path fails. A test in the same file is expected to fail for that.
 
 The sender cannot tell that case from congestion at the time, and an error for every retransmission would disable TCP's backoff on a congested path.
+
+## A silent cut
+
+Once a silent link kept its adjacency for 9.5 s, and the withdrawn route stayed for 4 s more, the errors began only when the timeout had reached 13 s. After cuts of 15 to 38 s, TCP resumed 11.5 s after the link
+in the mean of 18 connections, against 5.4 s with 0.3.0. The notifier now also asks the core, which knows that a route is suspect or withdrawn while the kernel still has it.
+Several errors for one segment would revert several doublings, but come too late: the first segment that the notifier sees is not known to be a retransmission.

@@ -70,7 +70,8 @@ class Daemon {
   TunnelDriver tunnel_driver_{node_.get_directory(), config_, kernel_, event_loop_, logger_};
   NoRouteNotifier no_route_notifier_{tunnel_driver_.get_fragmenter(), event_loop_,
                                      std::bind_front(&TunnelDriver::reinstall_route, &tunnel_driver_),
-                                     send_ipv4_no_route_error};
+                                     send_ipv4_no_route_error,
+                                     std::bind_front(&Directory::has_working_route, &node_.get_directory())};
   DnsServer dns_server_{event_loop_, node_.get_name_service()};
   NameConflictTable name_conflict_table_{node_.get_name_service(), config_.state_directory};
   GatewayDriver gateway_driver_{

@@ -59,6 +59,15 @@ def test_connection_resumes_after_an_outage_and_one_lost_segment(chain, connecti
     assert is_readable, f"the retransmission timeout is {get_retransmission_timeout_s(client)} s"
 
 
+def test_connection_does_not_back_off_while_a_silent_link_keeps_its_adjacency(chain, connection):
+    client, _ = connection
+    for host, peer in ((chain[1], chain[2]), (chain[2], chain[1])):
+        host.add_firewall_rule("prerouting", f'iifname "mesh-{peer.name}" drop')
+    client.send(b"x")
+    time.sleep(OUTAGE_S)
+    assert get_retransmission_timeout_s(client) < 10
+
+
 def test_connection_does_not_back_off_while_lookups_fail(chain, connection):
     """The restart empties the sender's cache, as an outage of two minutes does."""
     client, _ = connection

@@ -66,6 +66,9 @@ class Directory {
   [[nodiscard]] StableId get_id() const { return endpoint_.signer.get_id(); }
   /// Returns false if the locator in the signer's record has expired, and may thus have another holder.
   [[nodiscard]] bool holds_locator() const;
+  [[nodiscard]] bool has_working_route(const Ipv6Address& locator) const {
+    return locator_monitor_.has_working_route(locator);
+  }
   [[nodiscard]] const RecordSigner& get_signer() const { return endpoint_.signer; }
   [[nodiscard]] std::size_t get_correspondent_count() const { return resolver_.get_correspondent_count(); }
   /// Read these two in every pass.

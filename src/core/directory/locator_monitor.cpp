@@ -5,10 +5,8 @@ namespace {
 
 bool is_withdrawn(const ForwardingEntry& entry) { return entry.expiry != kNever && !entry.is_inherited; }
 
-}  // namespace
-
 // The entries are sorted by prefix, so the longest match is the last one that does not follow `locator`.
-const KernelRoute* find_locator_route(const KernelTable& kernel_table, const Ipv6Address& locator) {
+const ForwardingEntry* find_locator_entry(const KernelTable& kernel_table, const Ipv6Address& locator) {
   const std::vector<ForwardingEntry>& entries = kernel_table.get_entries();
   const Ipv6Prefix prefix{locator, 128};
   const auto end = std::ranges::upper_bound(entries, prefix, {},
@@ -19,7 +17,19 @@ const KernelRoute* find_locator_route(const KernelTable& kernel_table, const Ipv
       });
   const bool has_next_hop = match != entries.rend() && kLocatorSpace.contains(match->route.prefix) &&
                             match->route.interface_index != 0;
-  return has_next_hop ? &match->route : nullptr;
+  return has_next_hop ? &*match : nullptr;
+}
+
+}  // namespace
+
+const KernelRoute* find_locator_route(const KernelTable& kernel_table, const Ipv6Address& locator) {
+  const ForwardingEntry* entry = find_locator_entry(kernel_table, locator);
+  return entry == nullptr ? nullptr : &entry->route;
+}
+
+bool LocatorMonitor::has_working_route(const Ipv6Address& locator) const {
+  const ForwardingEntry* entry = find_locator_entry(kernel_table_, locator);
+  return entry != nullptr && !entry->is_suspect;
 }
 
 void LocatorMonitor::handle_route_change() {

@@ -24,6 +24,9 @@ class LocatorMonitor {
 
   /// Returns whether `record` would replace a locator that has a route with one that has none yet.
   [[nodiscard]] bool is_premature(const LocatorRecord& record) const;
+  /// Returns false if the route to `locator` is absent, withdrawn or suspect. The kernel still has the last
+  /// two.
+  [[nodiscard]] bool has_working_route(const Ipv6Address& locator) const;
   [[nodiscard]] Instant get_next_deadline() const { return next_check_; }
 
  private:

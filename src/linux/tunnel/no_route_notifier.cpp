@@ -35,11 +35,13 @@ constexpr std::size_t kIpv4SegmentIdSize = 16;
 }  // namespace
 
 NoRouteNotifier::NoRouteNotifier(Fragmenter& fragmenter, EventLoop& event_loop,
-                                 Fragmenter::RouteHandler reinstall_route, Ipv4ErrorSender send_ipv4_error)
+                                 Fragmenter::RouteHandler reinstall_route, Ipv4ErrorSender send_ipv4_error,
+                                 RouteTester has_working_route)
     : fragmenter_(fragmenter),
       event_loop_(event_loop),
       reinstall_route_(std::move(reinstall_route)),
-      send_ipv4_error_(std::move(send_ipv4_error)) {
+      send_ipv4_error_(std::move(send_ipv4_error)),
+      has_working_route_(std::move(has_working_route)) {
   // These packets do not pass the tunnel device.
   fragmenter_.set_packet_observer([this](ByteSpan packet) {
     if (failure_times_.contains(parse_destination_prefix(packet)) && read_count_++ < kMaxSegmentsPerCheck)
@@ -50,6 +52,10 @@ NoRouteNotifier::NoRouteNotifier(Fragmenter& fragmenter, EventLoop& event_loop,
 NoRouteNotifier::~NoRouteNotifier() {
   fragmenter_.set_packet_observer({});
   close_socket();
+}
+
+bool NoRouteNotifier::is_undeliverable(Instant now, const Ipv6Address& locator) const {
+  return fragmenter_.has_unreachable_error(locator, now - kFailureLifetime) || !has_working_route_(locator);
 }
 
 void NoRouteNotifier::record_failure(Instant now, const Ipv6Prefix& prefix) {
@@ -86,8 +92,7 @@ void NoRouteNotifier::find_unrouted_prefixes(Instant now) {
     checked_prefix_ = route->first;
     const auto [locator, is_fragmented, inheritance_deadline] = route->second;
     const std::optional<std::uint32_t> path_mtu = query_path_mtu(locator);
-    if (fragmenter_.has_unreachable_error(locator, now - kFailureLifetime) || !path_mtu)
-      record_failure(now, checked_prefix_);
+    if (is_undeliverable(now, locator) || !path_mtu) record_failure(now, checked_prefix_);
     if (path_mtu && !is_fragmented && *path_mtu < kMinInnerMtu + kTunnelOverhead)
       reinstall_route_(checked_prefix_, locator);
   }
@@ -95,8 +100,7 @@ void NoRouteNotifier::find_unrouted_prefixes(Instant now) {
 
 void NoRouteNotifier::find_unrouted_gateways(Instant now, const GatewayRoutes& gateway_routes) {
   for (const auto& [prefix, locator] : gateway_routes) {
-    if (fragmenter_.has_unreachable_error(locator, now - kFailureLifetime) || !query_path_mtu(locator))
-      record_failure(now, prefix);
+    if (is_undeliverable(now, locator) || !query_path_mtu(locator)) record_failure(now, prefix);
   }
 }
 

@@ -14,13 +14,15 @@ class NoRouteNotifier {
  public:
   /// Sends the error for the beginning of an IPv4 packet.
   using Ipv4ErrorSender = std::function<void(ByteSpan packet)>;
+  /// Returns false if the daemon knows that the kernel's route to `locator` delivers nothing.
+  using RouteTester = std::function<bool(const Ipv6Address& locator)>;
   /// The locators of the present and former gateways, each with kDefaultPrefix or kIpv4Space.
   using GatewayRoutes = std::vector<std::pair<Ipv6Prefix, Ipv6Address>>;
 
   /// `reinstall_route` gets each checked route that has begun to require fragmentation. The kernel reports
   /// no error if the small link is one of this node.
   NoRouteNotifier(Fragmenter& fragmenter, EventLoop& event_loop, Fragmenter::RouteHandler reinstall_route,
-                  Ipv4ErrorSender send_ipv4_error);
+                  Ipv4ErrorSender send_ipv4_error, RouteTester has_working_route);
   NoRouteNotifier(const NoRouteNotifier&) = delete;
   NoRouteNotifier& operator=(const NoRouteNotifier&) = delete;
   ~NoRouteNotifier();
@@ -32,6 +34,7 @@ class NoRouteNotifier {
   /// The addresses, ports and sequence number of a segment.
   using SegmentId = std::array<std::uint8_t, 40>;
 
+  [[nodiscard]] bool is_undeliverable(Instant now, const Ipv6Address& locator) const;
   void record_failure(Instant now, const Ipv6Prefix& prefix);
   void find_unrouted_prefixes(Instant now);
   void find_unrouted_gateways(Instant now, const GatewayRoutes& gateway_routes);
@@ -45,6 +48,7 @@ class NoRouteNotifier {
   EventLoop& event_loop_;
   Fragmenter::RouteHandler reinstall_route_;
   Ipv4ErrorSender send_ipv4_error_;
+  RouteTester has_working_route_;
   FileDescriptor socket_;
   InterfaceIndex bound_index_ = 0;
   /// The prefixes whose segments are read, and the last time at which each had no route.
