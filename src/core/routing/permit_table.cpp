@@ -759,8 +759,10 @@ void PermitTable::release_claims(const Ipv6Prefix& prefix, Entry& entry, const P
 }
 
 void PermitTable::yield_to_users(const Ipv6Prefix& prefix, Entry& entry, const Peer& next_hop) {
-  // A route that works is given up only if its next hop is the user, since the delay may have another cause.
+  // A route that works is given up only if the selected next hop is the user or is lost, since the delay may
+  // have another cause.
   const auto is_blocked = [&](const User& user) {
+    if (user.bound && next_hop.state == PeerState::kLost && entry.is_pending()) return true;
     return user.rank == kInfiniteRank &&
            ((user.peer == &next_hop && entry.is_selected()) || find_installed_target(prefix).peer == nullptr);
   };

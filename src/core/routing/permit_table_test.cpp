@@ -423,6 +423,21 @@ TEST_F(PermitTableTest, ARenewedRouteWithoutAPermitOfItsOwnEndsWithTheEnclosingR
   EXPECT_EQ(get_next_hop(1), kDrop);
 }
 
+TEST_F(PermitTableTest, ADefaultHopThatWaitsForALostNeighborBlocksNoUser) {
+  connect_nodes({{0, 1}, {1, 2}, {1, 3}, {1, 4}, {4, 5}});
+  install_path(kLocator, {1, 0});
+  install_path(kGroup, {5, 4}, kDrop);
+  install_path(kGroup, {1, 2}, kDrop);
+  stalled_nodes = {2};
+  disconnect_nodes(1, 2);
+  disconnect_nodes(1, 3);
+  select_route(1, kGroup, 3, true);
+  select_route(4, kGroup, 1);
+  deliver_batches();
+  advance_time(PermitTable::kDrainTime);
+  EXPECT_EQ(walk_routes(4), kLocal);
+}
+
 TEST_F(PermitTableTest, ARebootedNeighborGetsNoPermitWhileARouteLeadsToIt) {
   connect_nodes({{0, 1}, {1, 2}});
   install_path(kGroup, {2}, kDrop);
