@@ -652,6 +652,20 @@ TEST_F(PermitTableTest, ALaterRouteUnderAnAnnouncedPrefixIsNoCopy) {
   EXPECT_EQ(get_next_hop(0), 2);
 }
 
+TEST_F(PermitTableTest, AnUnansweredRenewalIsNotCopiedAsAPermit) {
+  connect_nodes({{0, 1}, {1, 2}});
+  Prefix original = *Prefix::from_ipv6(kLocator);
+  ++original.network_id;
+  install_path(original.to_ipv6(), {0, 1, 2});
+  start_daemon(1);
+  stalled_nodes = {2};
+  connect_nodes({{0, 1}, {1, 2}});
+  deliver_batches();
+  announced_move = {original.get_ancestor(1), Prefix::from_ipv6(kLocator)->get_ancestor(1)};
+  install_path(kLocator, {0, 1, 2});
+  EXPECT_EQ(std::ranges::count(nodes[0].table->list_hops(), kRankLimit - 1, &PermittedHop::rank), 0);
+}
+
 TEST_F(PermitTableTest, ACopyIsRequestedIfTheNextHopGivesNone) {
   connect_nodes({{0, 1}});
   Prefix original = *Prefix::from_ipv6(kLocator);
