@@ -140,7 +140,9 @@ void BorderWatch::replace_groups(const Ancestry& ancestry, const JoinTarget& tar
     return group->level <= top_level && !group->is_failed() && groups_.get_ancestry(group->id).is_complete();
   });
   const MembershipSummary* parent = find_preferred_group(*target.summary, top_level + 1);
-  if (is_absorbed || parent == nullptr || !context_.has_parent_level(top_level)) return;
+  // A network of a few nodes would get several levels only for this request.
+  if (is_absorbed || parent == nullptr || parent->level < top_level || !context_.has_parent_level(top_level))
+    return;
   const GroupId destination = replacements_.place_groups(parent->id, {target.neighbor}, top_level, level + 1);
   if (destination != 0 && (block != nullptr || mover_.is_idle()) && retry_timer_.take_attempt(context_))
     send_move_order(block, target, destination, {});

@@ -27,6 +27,8 @@ bool RepairTimer::poll() {
   is_ordered_ = has_failed && (is_ordered_ || mover_.get_state() == Mover::State::kCommit ||
                                mover_.was_ordered_within(kRequestTimeout));
   order_timer_.update(context_, is_ordered_);
+  const bool has_working_network = has_failed && groups_.has_route_to_working_network();
+  network_timer_.update(context_, has_working_network);
   unrepaired_timer_.update(context_, ancestry.failed_group != nullptr && !ancestry.is_moving());
   if (!is_booting &&
       (is_repair_overdue(ancestry) || is_request_overdue(ancestry.failed_group) ||
@@ -55,12 +57,13 @@ bool RepairTimer::poll() {
   }
   // A working network absorbs the failed groups hop by hop. Each further one would have to merge with it.
   // Nodes outnumber the admissions of the mesh, so they also wait for the networks that groups found.
-  const bool has_absorber =
-      groups_.has_route_to_working_network() ||
-      (ancestry.failed_group != nullptr && has_larger_founder(groups_, *ancestry.failed_group));
-  if (can_wait && has_absorber && !groups_.is_address_expiring(holder_.id) &&
-      !context_.has_reached(founding_time_ + get_absorption_timeout(ancestry.failed_group)))
-    return false;
+  const bool has_absorber = has_working_network || (ancestry.failed_group != nullptr &&
+                                                    has_larger_founder(groups_, *ancestry.failed_group));
+  const Duration timeout = get_absorption_timeout(ancestry.failed_group);
+  // After the failure of a root, the first working network appears late.
+  const bool has_waited = context_.has_reached(founding_time_ + timeout) &&
+                          (!has_working_network || network_timer_.has_lasted(context_, timeout));
+  if (can_wait && has_absorber && !groups_.is_address_expiring(holder_.id) && !has_waited) return false;
   return start_founding();
 }
 

@@ -43,6 +43,8 @@ class RepairTimer {
   bool is_ordered_ = false;
   /// Runs while a group above the holder has failed, and no group in between moves.
   ConditionTimer unrepaired_timer_;
+  /// Runs while the holder has failed and routes a working network.
+  ConditionTimer network_timer_;
   Instant founding_time_ = kNever;
   Instant next_founding_{};
 };
