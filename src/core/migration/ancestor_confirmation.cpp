@@ -2,11 +2,19 @@
 
 namespace vento {
 
+void AncestorConfirmation::begin_move(HolderId holder, bool is_routed) {
+  holder_ = holder;
+  is_routed_ = is_routed;
+  waves_by_group_.clear();
+}
+
 bool AncestorConfirmation::poll(GroupId destination) {
+  if (!is_routed_) return true;
+  const std::vector<const Membership*> old_groups = groups_.get_ancestry(holder_).groups;
   bool is_confirmed = true;
   for (const Membership* group = groups_.find_group(destination); group != nullptr;) {
     const Binding* binding = group->view.holder.find_binding(BindingState::kActive);
-    if (binding == nullptr) break;
+    if (binding == nullptr || contains(old_groups, group)) break;
     const auto start_wave = [&] {
       return waves_.start_wave({.group = binding->parent,
                                 .required_group = binding->parent,

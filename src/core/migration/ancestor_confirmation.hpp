@@ -13,14 +13,17 @@ class AncestorConfirmation {
   explicit AncestorConfirmation(const Services& services)
       : groups_(services.groups), waves_(services.waves) {}
 
-  /// Returns whether a wave since the last reset has confirmed each group from `destination` upwards that has
-  /// GroupView::is_unconfirmed.
+  /// Begins a move of `holder`. Without `is_routed`, it has no reachability to lose and needs no wave.
+  void begin_move(HolderId holder, bool is_routed);
+  /// Returns whether a wave of this move has confirmed each group with GroupView::is_unconfirmed, from
+  /// `destination` up to the first that already contains the holder.
   bool poll(GroupId destination);
-  void reset() { waves_by_group_.clear(); }
 
  private:
   const GroupSet& groups_;
   Waves& waves_;
+  HolderId holder_ = 0;
+  bool is_routed_ = false;
   /// 0 for a confirmed group.
   std::map<GroupId, WaveId> waves_by_group_;
 };

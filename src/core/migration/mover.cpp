@@ -195,6 +195,10 @@ void Mover::accept_grant(const SlotReply& reply, bool had_refusal) {
   unrouted_grant_ = reply.is_position_unrouted ? reply.grant : 0;
   // The holder of a split repair has no network.
   is_merge_ = order_.reason == MoveReason::kMerge && request.network.id != 0;
+  // A mass start has hundreds of small networks, which the distant members of the destination do not route.
+  const bool is_routed = request.source != 0 ? !is_merge_ || request.network.node_count >= kSmallNetworkSize
+                                             : order_.purpose == GroupPurpose::kRoutedJoiners;
+  ancestor_confirmation_.begin_move(holder_.id, is_routed);
   const bool is_split_repair =
       order_.reason == MoveReason::kSplit || (order_.reason == MoveReason::kMerge && !is_merge_);
   holder_.state.add_binding({.parent = request.group,
@@ -462,7 +466,6 @@ void Mover::enter_state(State state) {
     grant_time_ = context_.now;
     failure_timer_.reset();
     notifier_.reset();
-    ancestor_confirmation_.reset();
   }
   if (state == State::kSwitch) {
     drain_state_ = DrainState::kNone;

@@ -115,6 +115,24 @@ TEST_F(MoverTest, ConfirmsADestinationThatHasSkippedConfirmInItsParent) {
   EXPECT_EQ(get_parent(kActive), kDestination);
 }
 
+TEST_F(MoverTest, ANodeWithoutALocatorSendsNoWaveThroughTheParentOfItsDestination) {
+  groups.set_summary(neighbor, {{{kDestination, 1, 1}, {kRoot, 2, 2}}});
+  destination.view.is_unconfirmed = true;
+  state.bindings.clear();
+  mover.handle_order({MoveReason::kJoin, context.self, 0, kDestination}, {});
+  advance_time({});
+  mover.handle_reply({.holder = context.self,
+                      .grant = requests.at(0).grant,
+                      .send_time = requests.at(0).send_time,
+                      .lease_duration = kLease,
+                      .is_group_moving = true},
+                     {});
+  advance_time({});
+  const std::vector<WaveRequest> waves = services.waves.take_batch(neighbor).requests;
+  ASSERT_EQ(waves.size(), 1U);
+  EXPECT_EQ(waves[0].group, kDestination);
+}
+
 TEST_F(MoverTest, BindsToTheGroupThatGrantedTheSlot) {
   mover.handle_order({MoveReason::kDivision, context.self, kSource, kRoot}, {});
   advance_time({});
