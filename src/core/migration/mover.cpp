@@ -373,10 +373,8 @@ Duration Mover::get_drain_time() const {
   // The waves of this move measured how long packets take to cross the groups involved.
   const Duration transit_time = std::min(context_.now - grant_time_, kDrainTime);
   if (!drain_guard_.has_established_member()) return kStartupDrainTime + transit_time;
-  // The old prefix of a split repair competes with the other part's.
-  if (!is_merge_) return kDrainTime + transit_time;
   // Only the packets of the last correspondents are still in flight at the end of a slow Switch wave.
-  return std::max(kMergeDrainTime - (context_.now - state_time_), kDrainTime) + transit_time;
+  return std::max(merge_drain_end_, context_.now + kDrainTime) - context_.now + transit_time;
 }
 
 bool Mover::is_block_move() const {
@@ -469,6 +467,7 @@ void Mover::enter_state(State state) {
   }
   if (state == State::kSwitch) {
     drain_state_ = DrainState::kNone;
+    if (is_merge_) merge_drain_end_ = context_.now + kMergeDrainTime;
     drain_guard_.begin_switch(is_block_move());
   }
   if (state == State::kIdle) is_merge_ = false;

@@ -156,6 +156,9 @@ class Mover {
   DrainState drain_state_ = DrainState::kNone;
   Instant drain_start_{};
   Duration drain_time_{};
+  /// The least end of the latest merge's drain, which a further move does not shorten. A split repair has
+  /// none, since its old prefix competes with the other part's.
+  Instant merge_drain_end_ = Instant::min();
 };
 
 }  // namespace vento

@@ -400,6 +400,20 @@ TEST_F(MergingMoverTest, ASlowSwitchWaveDelaysTheDrainButNotTheNextMove) {
   EXPECT_EQ(get_parent(kDraining), kSource);
 }
 
+TEST_F(MergingMoverTest, AFurtherMoveDoesNotShortenTheDrainOfTheMerge) {
+  receive_result({notify_wave});
+  ASSERT_EQ(get_parent(kDraining), kSource);
+  add_working_group(kRoot + 1, 1, {.network_id = 6, .grant = 10});
+  state.add_binding(
+      {.parent = kRoot + 1, .grant = 11, .state = kAnnounced, .deadline = context.now + kLease});
+  context.request_pass();
+  run_for(kMergeDrainTime - 100ms);
+  ASSERT_EQ(get_parent(kActive), kRoot + 1);
+  EXPECT_EQ(std::ranges::find(state.bindings, kSource, &Binding::parent)->state, kDraining);
+  run_for(2 * kDrainTime);
+  EXPECT_EQ(get_parent(kDraining), 0U);
+}
+
 TEST_F(MergingMoverTest, TheDrainOverlapsTheSwitchWave) {
   daemon.is_activation_pending = true;
   receive_result({notify_wave});
