@@ -121,7 +121,8 @@ inline constexpr Duration kUpdateLookupDelay = 4s;
 /// A joiner may wait for the slot, except after a change of network.
 inline constexpr Duration kMaxDrainHold = 8s;
 inline constexpr Duration kMaxMergeDrainHold = 12s;
-/// The same for a correspondent that was silent before the move, or whose locator has no route.
+/// The same for a correspondent that was silent before the move, or that has neither a route nor a recent
+/// query.
 inline constexpr Duration kMinDrainHold = 1500ms;
 /// A query shows for this long that its sender runs, even if a lossy path makes lookups of it fail.
 inline constexpr Duration kRequesterActivityPeriod = 10s;

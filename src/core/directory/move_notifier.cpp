@@ -114,7 +114,9 @@ void MoveNotifier::observe_locator_deadline(Instant deadline) {
 
 Instant MoveNotifier::get_hold_end(StableId id, const PendingUpdate& update) const {
   const Instant move_time = context_.start_time + move_uptime_;
-  if (!update.is_responsive || !resolver_.is_routed(id)) return move_time + kMinDrainHold;
+  // A requester that has lost its own locator still reaches this one, and is about to show another.
+  if (!update.is_responsive || !(resolver_.is_routed(id) || resolver_.is_requesting(id)))
+    return move_time + kMinDrainHold;
   const Instant limit = move_time + kMaxTotalDrainHold;
   if (update.sent_count < kMinHeldUpdateCount) return limit;
   // A correspondent that keeps querying is alive, and only behind a lossy path.

@@ -933,11 +933,12 @@ std::vector<StableId> Resolver::list_correspondents() const {
   return ids;
 }
 
-bool Resolver::is_responsive(StableId id) const {
+bool Resolver::is_requesting(StableId id) const {
   const Entry& entry = entries_.at(id);
-  return !entry.is_silent ||
-         (entry.answered_nonce != 0 && context_.now < entry.answer_time + kRequesterActivityPeriod);
+  return entry.answered_nonce != 0 && context_.now < entry.answer_time + kRequesterActivityPeriod;
 }
+
+bool Resolver::is_responsive(StableId id) const { return !entries_.at(id).is_silent || is_requesting(id); }
 
 bool Resolver::is_routed(StableId id) const { return context_.now >= entries_.at(id).unrouted_end; }
 

@@ -102,6 +102,8 @@ class Resolver {
   /// Returns whether this node has answered that attempt of the query, or one that is as good.
   [[nodiscard]] bool has_answered(const Query& query) const;
   [[nodiscard]] std::vector<StableId> list_correspondents() const;
+  /// Returns whether `id` has sent a query within kRequesterActivityPeriod.
+  [[nodiscard]] bool is_requesting(StableId id) const;
   /// Returns whether `id` has sent a message since its last failed lookup, or a recent query.
   [[nodiscard]] bool is_responsive(StableId id) const;
   /// Returns false for kLookupTimeout after handle_unreachable_locator, unless a record of `id`

@@ -344,6 +344,19 @@ TEST_F(ResolverTest, RequesterBehindALossyPathHoldsTheDrainAlthoughItsLookupFail
   EXPECT_GT(server.notifier.get_drain_hold_end(), server.context.now);
 }
 
+TEST_F(ResolverTest, CorrespondentWithoutARouteDelaysTheDrainOnlyAfterARecentQuery) {
+  const auto delays_drain = [&](std::uint8_t position) {
+    server.move_to(position);
+    server.resolver.handle_unreachable_locator(client.id);
+    server.count_datagrams(kMinDrainHold + 1s);
+    return server.notifier.get_drain_hold_end() > server.context.now;
+  };
+  server.resolver.handle_answer(server.request_answer(client));
+  EXPECT_FALSE(delays_drain(4));
+  server.resolver.handle_query(client.endpoint.make_query(server.id, 1, 0));
+  EXPECT_TRUE(delays_drain(5));
+}
+
 TEST_F(ResolverTest, StallOfTheMoverDoesNotEndTheHold) {
   client.resolver.handle_answer(client.request_answer(server));
   client.move_to(4);
