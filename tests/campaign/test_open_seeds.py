@@ -55,7 +55,6 @@ def match_smaller_part(larger_size):
 
 # The seed, the patterns of the violations that it has shown, and the known issue.
 OPEN_SEEDS = [
-    (18, [match_stable_loss(4, 8, 28)], "a mover removes a locator that an unmerged node still uses"),
     (
         416,
         [match_unrouted_loss(11, 7, 50)],
