@@ -32,6 +32,8 @@ constexpr Duration kMinSaturatedQueueingDelay = 200ms;
 /// slow to serialize, so it is repeated only after an acknowledgment shows the loss.
 constexpr std::size_t kMaxRepeatedTailSize = 400;
 constexpr std::uint32_t kMaxTailRepeatCount = 4;
+/// Behind a larger flight, a requested copy would only add to the queue.
+constexpr std::size_t kMaxCopySize = 2 * kMaxPacketSize;
 /// Below the acknowledgment delay of a fast link, so that a batch acknowledges the neighbor's batch.
 constexpr Duration kBatchInterval = 10ms;
 /// A quiet channel sends two messages at once. One message per interval keeps it busy.
@@ -540,6 +542,9 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
     repeat_segments();
     return;
   }
+  if (StreamSender& sender = get_sender(Priority::kRouting);
+      !sender.has_sendable_segment() && std::exchange(is_copy_due_, false))
+    sender.retransmit_tail(kMaxCopySize, next_number_);
   if (!fields.segments.empty() && !fields.is_padded && trial_packet_count_ == 0) try_start_trial(now);
 }
 

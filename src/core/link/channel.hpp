@@ -63,6 +63,8 @@ class Channel {
     return request_transmission(liveness_.get_stub_role() == StubRole::kHub ? now : Instant::min());
   }
   bool request_batched_transmission(Instant now);
+  /// See LinkLayer::request_copy.
+  void request_copy() { is_copy_due_ = is_fast(); }
   /// Checks at once that the neighbor still has this adjacency.
   void request_probe(Instant now);
   void request_padded_probe(Instant now);
@@ -222,6 +224,7 @@ class Channel {
   int trial_packet_count_ = 0;
   /// The first packet is a probe, which completes the neighbor's handshake.
   bool is_probe_due_ = true;
+  bool is_copy_due_ = false;
   bool is_hello_report_due_ = false;
   bool has_stream_error_ = false;
   bool is_compact_ = false;

@@ -584,6 +584,10 @@ void LinkLayer::request_batched_transmission(NeighborId neighbor) {
   }
 }
 
+void LinkLayer::request_copy(NeighborId neighbor) {
+  if (Peer* peer = state_->find_neighbor(neighbor)) peer->get_channel().request_copy();
+}
+
 void LinkLayer::request_deferred_transmission(NeighborId neighbor) {
   constexpr Duration kMinDelay = 1s;
   constexpr Duration kDelayPerNeighbor = 5ms;

@@ -166,6 +166,9 @@ class LinkLayer {
   /// Like request_transmission, for state that changes in bursts. On a quiet channel it acts at once. On a
   /// busy one it waits for the end of a batch interval, so that many changes share one packet.
   void request_batched_transmission(NeighborId neighbor);
+  /// Sends the routing message that is being produced twice, unless the link is slow. A hub in a flood would
+  /// notice its loss only after it has read the answers of all its neighbors.
+  void request_copy(NeighborId neighbor);
   /// Like request_transmission, for state that the neighbor can use late. It leaves with the next routing
   /// message, or after a delay that grows with the number of neighbors.
   void request_deferred_transmission(NeighborId neighbor);
