@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "group/export_filter.hpp"
+#include "group/route_deferral.hpp"
 #include "routing/permit_table.hpp"
 
 namespace vento {
@@ -158,7 +159,8 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
   }
   // The neighbor may now depend on this node for a renewal that was not flooded.
   // Or it may have turned out to be a voter.
-  if (!message->updates.empty() && (lacks_view(neighbor) || (is_returning_hub() && is_voter(neighbor))))
+  if (!message->updates.empty() &&
+      (lacks_view(neighbor) || lacks_routes(neighbor) || (is_returning_hub() && is_voter(neighbor))))
     links_.request_batched_transmission(neighbor);
   // Ignoring further routes would lose them permanently, and the waves behind them would still succeed.
   if (!message->updates.empty() && get_route_size(neighbor) > kMaxNeighborRouteSize)
@@ -225,6 +227,36 @@ bool Gossip::lacks_view(NeighborId neighbor) const {
   });
 }
 
+bool Gossip::is_deferred(NeighborId neighbor, const Membership& group) const {
+  if (group.merging_group == 0 || group.routes.get_peers().at(neighbor).is_complete) return false;
+  if (!is_busy_hub_ && !defers_routes(groups_, group, neighbor)) return false;
+  // The view of the switch may arrive ahead of the tree, and must not make a group without routes preferred.
+  const Membership* mover = groups_.find_group(group.merging_group);
+  return mover == nullptr || mover->view.holder.find_binding(BindingState::kAnnounced) != nullptr ||
+         groups_.get_summaries().at(neighbor).find_membership(group.id)->is_ready;
+}
+
+bool Gossip::is_merge_step(const GroupView& view) const {
+  return view.is_switching && std::ranges::any_of(groups_.get_memberships(), [&](const auto& entry) {
+           return entry.second.merging_group == view.id;
+         });
+}
+
+void Gossip::update_busy_hub() {
+  const bool is_busy_hub = neighbors_.size() >= kSmallNetworkSize && waves_.is_relaying_merge();
+  if (!std::exchange(is_busy_hub_, is_busy_hub) || is_busy_hub) return;
+  for (const auto& [neighbor, state] : neighbors_) {
+    if (lacks_routes(neighbor)) links_.request_transmission(neighbor);
+  }
+}
+
+bool Gossip::lacks_routes(NeighborId neighbor) const {
+  return std::ranges::any_of(groups_.list_shared_groups(neighbor), [&](const Membership* group) {
+    return group->merging_group != 0 && group->is_ready &&
+           !group->routes.get_peers().at(neighbor).is_complete && !is_deferred(neighbor, *group);
+  });
+}
+
 std::size_t Gossip::get_route_size(NeighborId neighbor) const {
   const auto get_size = [neighbor](const RouteScope& scope) {
     const auto peer = scope.get_peers().find(neighbor);
@@ -274,6 +306,8 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
     return {};
   }
   state.last_send_time = context_.now;
+  if (std::ranges::any_of(message.views, [&](const GroupView& view) { return is_merge_step(view); }))
+    links_.request_copy(neighbor);
   return encode_message(message);
 }
 
@@ -313,7 +347,7 @@ bool Gossip::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& upda
          global_routes.collect_updates(neighbor, updates, size) &&
          std::ranges::all_of(shared_groups, [&](Membership* group) {
            // The waves of a new root reach a leaf before it has attached, so they could not release these.
-           return awaits_election ||
+           return awaits_election || is_deferred(neighbor, *group) ||
                   group->routes.collect_updates(neighbor, updates, size, group->level == 1);
          });
 }
@@ -347,6 +381,7 @@ void Gossip::collect_views(NeighborId neighbor, Instant remote_now, std::vector<
 
 void Gossip::update_summary(const BootState& boot) {
   gateway_deferral_.poll();
+  update_busy_hub();
   const Ancestry ancestry = groups_.get_ancestry(context_.self);
   NodeSummary summary{.network = ancestry.network,
                       .boot = boot,

@@ -92,6 +92,13 @@ class Gossip {
   /// Replaces `summary_`, and tells the neighbors.
   void publish_summary(NodeSummary summary);
   [[nodiscard]] bool lacks_view(NeighborId neighbor) const;
+  /// Returns whether the routes of the shared `group` wait for the end of a merge. See route_deferral.hpp.
+  [[nodiscard]] bool is_deferred(NeighborId neighbor, const Membership& group) const;
+  /// Returns whether `view` is the switch of a large merge, which is complete only with its last member.
+  [[nodiscard]] bool is_merge_step(const GroupView& view) const;
+  void update_busy_hub();
+  /// Returns whether routes that were deferred are due before the end of the merge.
+  [[nodiscard]] bool lacks_routes(NeighborId neighbor) const;
   /// Returns the sum of RouteScope::Peer::route_size over all scopes.
   [[nodiscard]] std::size_t get_route_size(NeighborId neighbor) const;
   /// Returns whether this node has rebooted next to many leaves, and has no slot yet. Until then only the
@@ -122,6 +129,8 @@ class Gossip {
   NeighborHistory history_;
   /// From this time on, a leaf may ask for fewer exports.
   Instant export_filter_start_{};
+  /// This node has many neighbors, and answers the announcement of a merge before it sends them its routes.
+  bool is_busy_hub_ = false;
 };
 
 }  // namespace vento

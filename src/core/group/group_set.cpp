@@ -3,6 +3,7 @@
 #include "group/export_admission.hpp"
 #include "group/group_health.hpp"
 #include "group/new_roots.hpp"
+#include "group/route_deferral.hpp"
 #include "group/route_origins.hpp"
 #include "group/shortcuts.hpp"
 #include "routing/permit_table.hpp"
@@ -26,8 +27,11 @@ GroupSet::GroupSet(Context& context, LinkLayer& links)
         const auto summary = summaries_.find(neighbor);
         if (summary == summaries_.end()) return scope == 0;
         // A leaf needs no permit from its hub.
-        return (!summary->second.is_leaf || summaries_.size() == 1) &&
-               (scope == 0 || summary->second.find_membership(scope) != nullptr);
+        if (summary->second.is_leaf && summaries_.size() > 1) return false;
+        if (scope == 0) return true;
+        if (summary->second.find_membership(scope) == nullptr) return false;
+        const Membership* group = find_group(scope);
+        return group == nullptr || !defers_routes(*this, *group, neighbor);
       })) {
   global_routes_.enable_advertising();
 }
@@ -319,6 +323,13 @@ void GroupSet::poll() {
       if (group.level == level) derive_state(group);
     }
   }
+  for (auto& [id, group] : memberships_) {
+    const GroupId merging_group = find_merging_group(context_, *this, group);
+    if (std::exchange(group.merging_group, merging_group) == 0 || merging_group != 0) continue;
+    for (const auto& [neighbor, peer] : group.routes.get_peers()) {
+      if (!peer.is_complete) links_.request_batched_transmission(neighbor);
+    }
+  }
   own_addresses_.poll();
   record_locators();
   admit_exports(memberships_, global_routes_);
@@ -405,6 +416,15 @@ void GroupSet::record_locators() {
   }
 }
 
+// The nodes on the path of the grant attach before they know of the merge.
+bool GroupSet::is_new_network(const Membership& root, const Binding& binding) const {
+  const Instant end = root.attach_time + kMergeDrainTime;
+  if (context_.now >= end) return false;
+  const NetworkRank own = get_ancestry(context_.self).network;
+  return (root.merging_group != 0 || (own.id != binding.network_id && own.node_count >= kSmallNetworkSize)) &&
+         !context_.has_reached(end);
+}
+
 void GroupSet::originate_routes() {
   RouteOrigins origins(context_.self, memberships_, global_routes_);
   for (const Binding& binding : own_state_.bindings) {
@@ -414,7 +434,8 @@ void GroupSet::originate_routes() {
     const bool has_moved = group.is_failed() && get_ancestry(context_.self).is_complete();
     for (const Binding& binding : group.view.holder.bindings) {
       if (!is_usable(binding, group.level)) continue;
-      origins.add_group_binding(group, binding, has_moved);
+      origins.add_group_binding(group, binding, has_moved,
+                                binding.is_root() && is_new_network(group, binding));
       if (const Membership* root = find_new_root(*this, binding, group.level))
         origins.add_former_root(group, binding.network_id, *root);
     }

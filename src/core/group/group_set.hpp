@@ -152,6 +152,8 @@ class GroupSet : public GroupHierarchy {
   /// Removes what is left of the previous daemon of `neighbor`.
   void end_retention(NeighborId neighbor);
   void attach_parents(const HolderState& holder, int level, MemberRole role);
+  /// Returns whether a large merge has just brought this node to the network of `binding`, which `root` has.
+  [[nodiscard]] bool is_new_network(const Membership& root, const Binding& binding) const;
   void originate_routes();
 
   LinkLayer& links_;

@@ -95,6 +95,8 @@ struct Membership {
   /// The node became a holder as a new member, and has had no locator in the group. It may be a detour.
   bool lacks_locator = false;
   Instant attach_time{};
+  /// The result of find_merging_group in the latest pass.
+  GroupId merging_group = 0;
   /// When this node may have been cut off from other members.
   RecentLoss recent_loss;
   /// When it stopped reaching the quorum over links that are not suspect. A suspicion may be false, so this

@@ -78,7 +78,7 @@ void NetworkRoutes::originate_routes(std::span<const OwnNetwork> own_networks) {
     // Only the new root knows every route of the network, so a new member of the former root keeps
     // forwarding.
     const Route* current = routes_.find_route(origin.destination);
-    if (network.is_sealed && current != nullptr && current->next_hop != 0) continue;
+    if (network.keeps_route && current != nullptr && current->next_hop != 0) continue;
     const auto known = std::ranges::find(origins, origin.destination, &Route::destination);
     if (known == origins.end()) {
       origins.push_back(origin);

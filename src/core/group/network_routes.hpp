@@ -32,8 +32,9 @@ struct OwnNetwork {
   std::uint32_t cost = 0;
   std::uint32_t node_count = 0;
   bool has_peers = false;
-  /// A new root has been founded above this one.
-  bool is_sealed = false;
+  /// The node keeps a route through a neighbor: a new root has been founded above this one, or a large merge
+  /// is in progress.
+  bool keeps_route = false;
 };
 
 class NetworkRoutes {

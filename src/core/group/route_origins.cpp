@@ -97,13 +97,15 @@ void RouteOrigins::add_own_binding(const Binding& binding) {
   for (const GroupAddress& address : parent->addresses) add_exports(address, binding.position);
 }
 
-void RouteOrigins::add_group_binding(const Membership& group, const Binding& binding, bool has_moved) {
+void RouteOrigins::add_group_binding(const Membership& group, const Binding& binding, bool has_moved,
+                                     bool is_new_network) {
   if (!can_originate(group)) return;
   const std::uint32_t cost = get_origin_cost(group);
   if (binding.is_root()) {
     // Of several failed parts, one whose nodes have no other address needs the traffic most.
     networks_.push_back({binding.network_id, cost + (has_moved ? kFailedGroupCost / 2 : 0),
-                         group.view.node_count, !group.routes.get_peers().empty(), binding.is_sealed});
+                         group.view.node_count, !group.routes.get_peers().empty(),
+                         binding.is_sealed || is_new_network});
     return;
   }
   // Only holders export a prefix. Without them, the other parts of `group` would not learn that this one

@@ -11,8 +11,11 @@ class RouteOrigins {
   RouteOrigins(Incarnation self, std::map<GroupId, Membership>& memberships, RouteScope& global_routes);
 
   void add_own_binding(const Binding& binding);
-  /// `has_moved` is whether `group` has failed and the node has a working address elsewhere.
-  void add_group_binding(const Membership& group, const Binding& binding, bool has_moved);
+  /// `has_moved` is whether `group` has failed and the node has a working address elsewhere. With
+  /// `is_new_network`, the node keeps the route that it has to the network of a root `binding`, so that no
+  /// change of it is flooded.
+  void add_group_binding(const Membership& group, const Binding& binding, bool has_moved,
+                         bool is_new_network);
   /// `root` was founded above `group`, which therefore is at its position 0.
   void add_former_root(const Membership& group, NetworkId network_id, const Membership& root);
   /// `locator` is inside `group`, and was left in the kernel by a previous daemon.

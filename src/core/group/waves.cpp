@@ -58,6 +58,11 @@ std::optional<ConfirmedRoutes> find_confirmed_routes(const GroupSet& groups, con
   return std::nullopt;
 }
 
+bool is_ready_member(const NodeSummary& summary, GroupId group) {
+  const MembershipSummary* membership = summary.find_membership(group);
+  return membership != nullptr && membership->is_ready;
+}
+
 bool has_all_views(const GroupSet& groups, const Membership& group) {
   return std::ranges::all_of(groups.list_ancestors(group), &Membership::has_view);
 }
@@ -189,6 +194,14 @@ void Waves::pause_stub(NeighborId neighbor, const WaveRequest& request) {
   wave->second.neighbors.erase(neighbor);
   // This call follows the passes of a poll.
   if (paused_stubs_.size() == 1 || wave->second.neighbors.empty()) context_.request_pass();
+}
+
+bool Waves::is_relaying_merge() const {
+  return std::ranges::any_of(waves_, [&](const auto& entry) {
+    const Wave& wave = entry.second;
+    return wave.request.is_merge && is_announcement(wave.request) && wave.parent != 0 &&
+           !context_.has_reached(wave.deadline - kWaveTimeout + kRetryInterval);
+  });
 }
 
 void Waves::resume_stubs() {
@@ -396,7 +409,11 @@ void Waves::forward_to_peers(Wave& wave, const RouteScope& scope, const Neighbor
                              bool skips_stubs) {
   for (const auto& [neighbor, peer] : scope.get_peers()) {
     if (senders.contains(neighbor) || wave.neighbors.contains(neighbor)) continue;
-    if (skips_stubs && scope.is_stub(neighbor)) continue;
+    // A leaf that is not ready in the group forwards as before, and its first routes will have this change.
+    const bool is_new_leaf = wave.request.is_merge && peer.export_filter == ExportFilter::kNone &&
+                             !peer.is_complete &&
+                             !is_ready_member(groups_.get_summaries().at(neighbor), wave.request.group);
+    if (skips_stubs && (scope.is_stub(neighbor) || is_new_leaf)) continue;
     if (enqueue_request(neighbor, wave.request)) {
       wave.neighbors.insert(neighbor);
     } else {

@@ -137,6 +137,9 @@ class Waves {
   /// before its answer to the announcement, which brings the permit for its new locator. The routes of the
   /// new parent wait for that view, so that a hub serves its routers first.
   [[nodiscard]] bool is_paused(NeighborId neighbor) const { return paused_stubs_.contains(neighbor); }
+  /// Returns whether a neighbor's announcement of a merge has been waiting here for less than kRetryInterval.
+  /// The limit is for members with version 0.3.0, which answer only once they have the new routes.
+  [[nodiscard]] bool is_relaying_merge() const;
   /// Returns at most what fits in one message.
   WaveBatch take_batch(NeighborId neighbor);
 

@@ -120,6 +120,17 @@ TEST_F(WavesTest, WaitsWhileThePositionLeadsToAnotherHolder) {
   EXPECT_FALSE(waves.take_result(wave).value().has_failed);
 }
 
+TEST_F(WavesTest, AMergeSkipsALeafWithoutRoutesOnlyUntilThatIsReady) {
+  for (const bool is_ready : {false, true}) {
+    groups.set_summary(
+        neighbor,
+        {.memberships = {{7, 1, 1, is_ready}}, .is_leaf = true, .export_filter = ExportFilter::kNone});
+    wave = waves.start_wave({.group = 7, .skips_stubs = true, .is_merge = true});
+    waves.poll();
+    EXPECT_EQ(waves.take_result(wave).has_value(), !is_ready);
+  }
+}
+
 TEST_F(WavesTest, SkipsALeafOnlyWhileItHasDefaultHopsAndNoVote) {
   RouteScope& routes = groups.find_group(7)->routes;
   const auto is_skipped = [&](ExportFilter filter, bool skips_stubs) {
