@@ -217,7 +217,10 @@ void Daemon::run_until_stopped() {
         fmt::format("interfaces: nothing matches {} yet", fmt::join(config_.interface_globs, " ")));
   }
   gateway_driver_.poll_firewall(read_clock());
+  const Duration startup_time = read_clock() - started_at_;
   wait_for_first_interface();
+  // A slow hub has as much work ahead, so its first hellos already ask for a longer retry interval.
+  node_.get_link_layer().report_delay(read_clock(), startup_time);
   // The core measures that wait, which must not include the creation of the tunnel devices.
   apply_output(node_.poll(read_clock()));
   poll_components();

@@ -5,7 +5,6 @@ import time
 from contextlib import closing
 from pathlib import Path
 
-from known_issues import expect_known_issue, mark_known_issue
 from vento_lab import Mesh, Operation, parse_scenario
 from vento_lab.background import BackgroundLoop
 
@@ -34,9 +33,6 @@ class CpuThrottle:
         self.process.send_signal(signal.SIGSTOP if now < self.resume_time else signal.SIGCONT)
 
 
-@mark_known_issue(
-    "a hub with too little processor time for its neighbors does not settle", is_intermittent=True
-)
 def test_starved_hub_settles_after_a_power_loss():
     leaves = range(1, LEAF_COUNT + 1)
     scenario = {
@@ -52,5 +48,4 @@ def test_starved_hub_settles_after_a_power_loss():
         with closing(BackgroundLoop(throttle.enforce_quota, THROTTLE_INTERVAL_S)) as loop:
             has_settled = mesh.wait_until_settled(30)
             loop.check_health()
-        with expect_known_issue():
-            assert has_settled
+        assert has_settled

@@ -463,6 +463,8 @@ bool GroupSet::is_repair_held(HolderId holder, const Membership* group) const {
 }
 
 bool GroupSet::has_fault_age(const Membership& group, Duration age) const {
+  // A new locator of a leaf is unreachable until its late hub has merged it, which adds to the hub's work.
+  if (is_waiting_for_hub() && links_.get_retry_pace(context_.now) > 0s) return false;
   return std::ranges::any_of(list_ancestors(group), [&](const Membership* ancestor) {
     return ancestor->hold.has_fault_age(context_, age);
   });

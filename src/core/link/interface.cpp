@@ -63,7 +63,7 @@ void Interface::record_retry_interval(Instant now, Duration interval) {
 
 // A late hub needs no hellos to keep a neighbor, and a station that has none sends its own.
 Duration Interface::get_paced_hello_interval(Duration pace) const {
-  return pace > 0s && has_neighbor() ? kMaxUnverifiedHelloInterval : pace;
+  return pace > 0s && has_neighbor() ? kSteadyHelloInterval : 2 * pace;
 }
 
 void Interface::add_neighbor(Duration handshake_round_trip, Duration pace) {

@@ -1,6 +1,8 @@
 // Owns the interfaces and peers, authenticates incoming packets and passes each to its peer.
 #include "link/link_layer.hpp"
 
+#include <bit>
+
 #include "link/peer.hpp"
 #include "link/probe_budget.hpp"
 
@@ -13,6 +15,12 @@ using link_detail::Peer;
 using link_detail::PeerKey;
 using link_detail::Proof;
 using link_detail::Provenance;
+
+/// The packets of one poll. The maximum bounds the time and memory of a hub's burst, and the rest stays due.
+constexpr std::size_t kMinBatchSize = 8;
+constexpr std::size_t kMaxBatchSize = 64;
+/// A late hub sends one packet on each link in this many polls.
+constexpr std::size_t kLateBatchCount = 8;
 
 struct LinkLayer::State {
   link_detail::PeerContext context;
@@ -27,6 +35,8 @@ struct LinkLayer::State {
   std::map<InterfaceIndex, Interface> interfaces;
   /// Every peer has a session or an attempt.
   std::map<PeerKey, Peer> peers;
+  /// Those that a late hub has a control message for. They precede the others that are due.
+  std::vector<NeighborId> control_neighbors;
 
   Interface* find_interface(InterfaceIndex index) {
     const auto entry = interfaces.find(index);
@@ -276,9 +286,20 @@ void LinkLayer::poll(Instant now, std::vector<Packet>& packets) {
   if (const Instant deadline = get_next_deadline(); deadline < now)
     context.load_meter.record_delay(now, now - deadline);
   state_->update_probe_budget();
-  // Bounds the time and memory of a hub's burst. The rest stays due.
-  constexpr std::size_t kMaxPacketsPerPoll = 64;
-  const std::size_t packet_limit = packets.size() + kMaxPacketsPerPoll;
+  // A late hub reads between small batches, so that an election or a quorum round does not wait for a message
+  // to every leaf in each step. Its hellos go out together, since they end the retries that it would read.
+  const bool is_interleaved = context.get_retry_interval(now) > 0s && state_->hello_timers.get_next_deadline() > now;
+  const std::size_t packet_limit =
+      packets.size() + (is_interleaved
+                            ? std::clamp(context.link_count / kLateBatchCount, kMinBatchSize, kMaxBatchSize)
+                            : kMaxBatchSize);
+  for (NeighborId neighbor : std::exchange(state_->control_neighbors, {})) {
+    if (packets.size() >= packet_limit) {
+      state_->control_neighbors.push_back(neighbor);
+    } else if (Peer* peer = state_->find_neighbor(neighbor)) {
+      peer->poll(now, packets);
+    }
+  }
   while (packets.size() < packet_limit && get_next_deadline() <= now) {
     if (state_->hello_timers.get_next_deadline() < context.timers.get_next_deadline()) {
       state_->send_hello(*state_->hello_timers.find_expired(now), packets);
@@ -288,10 +309,20 @@ void LinkLayer::poll(Instant now, std::vector<Packet>& packets) {
   }
   // Packets that became due later wait for the input, which may acknowledge what they would repeat.
   state_->backlog_time = std::min(state_->backlog_time, now);
-  if (get_next_deadline() > state_->backlog_time) state_->backlog_time = kNever;
+  if (is_interleaved || get_next_deadline() > state_->backlog_time) state_->backlog_time = kNever;
 }
 
 bool LinkLayer::has_send_backlog() const { return state_->backlog_time != kNever; }
+
+void LinkLayer::report_delay(Instant now, Duration delay) { state_->context.load_meter.record_delay(now, delay); }
+
+Duration LinkLayer::get_retry_pace(Instant now) const {
+  const auto& neighbors = state_->context.neighbors;
+  const Duration pace = neighbors.size() == 1 ? neighbors.begin()->second->get_remote_pace().get_advertised_interval(now)
+                                              : state_->context.get_retry_interval(now);
+  // The exact value changes in every poll, and each change reschedules the timers that depend on it.
+  return pace > 0s ? Duration(std::bit_ceil(static_cast<std::uint64_t>(pace.count()))) : pace;
+}
 
 Instant LinkLayer::get_next_deadline() const {
   return std::min(state_->context.timers.get_next_deadline(), state_->hello_timers.get_next_deadline());
@@ -553,6 +584,8 @@ bool LinkLayer::send_message(NeighborId neighbor, Priority priority, Bytes messa
   if (!peer->get_channel().enqueue_message(priority, std::move(message), replacement_key, is_urgent)) {
     return false;
   }
+  if (priority == Priority::kControl && state_->context.get_retry_interval(state_->now) > 0s)
+    state_->control_neighbors.push_back(neighbor);
   peer->update_deadline(state_->now);
   return true;
 }

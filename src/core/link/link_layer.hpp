@@ -51,8 +51,14 @@ class LinkLayer {
   /// Runs expired timers and appends the packets to send.
   void poll(Instant now, std::vector<Packet>& packets);
   /// Returns whether packets that were due at an earlier poll are still unsent. The host then polls again
-  /// before it reads packets, so that it never reads more than it answers.
+  /// before it reads packets, so that it never reads more than it answers. A late hub has asked its peers to
+  /// wait instead, and returns false.
   [[nodiscard]] bool has_send_backlog() const;
+  /// Reports that the host has taken `delay` for work during which packets and timers had to wait.
+  void report_delay(Instant now, Duration delay);
+  /// Returns the retry interval that this node asks for as a late hub, or that its only neighbor does. It is
+  /// about the round trip of a message that the hub relays, rounded up to a power of two. 0 unless a hub is late.
+  [[nodiscard]] Duration get_retry_pace(Instant now) const;
   /// Returns a time in the past if poll has work to do at once.
   [[nodiscard]] Instant get_next_deadline() const;
   /// Returns the changes since the last call, at most one per entry. The host calls it after each poll and

@@ -567,7 +567,8 @@ void Peer::update_deadline(Instant now) {
         interface_ != nullptr ? std::max(attempt_->challenge_at, damper_.get_release_time()) : kNever;
     deadline = std::min({deadline, challenge_at, attempt_->expires_at});
   }
-  timer_.set_deadline(std::max(deadline, now));
+  // A peer that is due keeps its position, or each packet that it sends would postpone the answer.
+  timer_.set_deadline(deadline > now ? deadline : std::min(timer_.get_deadline(), now));
 }
 
 EntryTrust Peer::get_entry_trust(const MacAddress& mac_address) const {

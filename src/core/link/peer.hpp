@@ -77,6 +77,7 @@ class Peer {
   void update_deadline(Instant now);
   /// Requires a session.
   void update_retry_pace(Instant now);
+  [[nodiscard]] const RemotePace& get_remote_pace() const { return remote_pace_; }
   /// Requires a call of update_deadline.
   void end_damping() { damper_.release_peer(); }
   void set_defect(Instant now, LinkDefect defect, bool is_present);

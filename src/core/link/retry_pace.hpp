@@ -49,6 +49,10 @@ class RemotePace {
     heard_at_ = now;
     interval_ = std::min(interval, kMaxRetryPace);
   }
+  /// Returns the latest interval, which a late hub may not renew for several rounds.
+  [[nodiscard]] Duration get_advertised_interval(Instant now) const {
+    return now < heard_at_ + kLifetime ? interval_ : 0s;
+  }
   /// For a session, in which the hub may be silent because it is idle. Returns 0 once its backlog should be
   /// over.
   [[nodiscard]] Duration get_session_interval(Instant now) const {
@@ -57,7 +61,7 @@ class RemotePace {
   /// For hellos and challenges, which the hub would answer at once. Returns 0 unless it has asked for an
   /// interval.
   [[nodiscard]] Duration get_interval(Instant now) const {
-    if (interval_ == 0s || now >= heard_at_ + kLifetime) return {};
+    if (get_advertised_interval(now) == 0s) return {};
     return std::min(std::max(interval_, now - heard_at_), kMaxRetryPace);
   }
 

@@ -25,6 +25,9 @@ bool JoinTimer::poll(bool is_waiting) {
   arrival_timer_.update(context_, is_at_edge_);
   if (is_at_edge_ && arrival_timer_.get_duration(context_) < kRouteExchangeTime)
     initial_network_count_ = count_networks();
+  // A late hub delays the elections and quorum rounds that it waits for. A network of its own would end the
+  // wait of its leaves, which would then found one each.
+  if (context_.has_join_backlog && links_.get_retry_pace(context_.now) > 0s) edge_timer_.reset();
   edge_timer_.update(context_, is_at_edge_);
   const bool has_timed_out = wait_timer_.has_lasted(context_, kMaxJoinTime) ||
                              (is_at_edge_ && edge_timer_.has_lasted(context_, get_edge_timeout()) &&

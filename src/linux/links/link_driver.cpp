@@ -222,7 +222,8 @@ void LinkDriver::report_unsent_packets(Instant now, ActiveInterface& interface,
 
 void LinkDriver::poll(Instant now, Instant event_time) {
   if (now < get_next_deadline()) return;
-  sample_at_ = now + std::clamp(kSampleIntervalPerInterface * static_cast<int>(active_interfaces_.size()),
+  sample_at_ = now + std::clamp(kSampleIntervalPerInterface * static_cast<int>(active_interfaces_.size()) +
+                                    2 * link_layer_.get_retry_pace(now),
                                 kSampleInterval, kMaxSampleInterval);
   if (flood_limiter_.poll(std::min(event_time, unread_since_))) apply_sampling_ratios();
   report_echo_replies();
