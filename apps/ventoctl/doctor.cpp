@@ -160,7 +160,7 @@ std::string explain_rejection(const std::string& reason) {
   constexpr auto kExplanations = std::to_array<std::pair<std::string_view, const char*>>({
       {"other_key", "uses another mesh key"},
       {"other_group_sizes", "uses other group-sizes"},
-      {"other_version", "uses an incompatible protocol version"},
+      {"other_version", "uses an incompatible protocol version; a router of 0.2.0 or older needs an upgrade"},
       {"one_way", "is heard but does not answer: the link is one-way, or unicast is filtered"},
       {"mesh_key", "has no certificate, or needs one from this router"},
       {"no_certificate", "has no certificate"},

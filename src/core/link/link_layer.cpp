@@ -99,6 +99,10 @@ struct LinkLayer::State {
   }
 
   bool is_compatible(const PeerKey& key, const PacketFields& fields) {
+    if (fields.handshake.is_obsolete_version) {
+      reject_peer(key, RejectionReason::kOtherVersion);
+      return false;
+    }
     if (has_handshake_fields(fields.type) && fields.handshake.group_sizes != context.local.group_sizes) {
       reject_peer(key, RejectionReason::kOtherGroupSizes);
       return false;

@@ -51,7 +51,7 @@ constexpr std::uint64_t kProbeFlag = 1;
 constexpr std::uint64_t kHelloReportFlag = 2;
 constexpr std::uint64_t kHelloReportRequestFlag = 4;
 constexpr std::uint64_t kTrainFlag = 8;
-// The flags 16 and 32 are reserved.
+constexpr std::uint64_t kObsoleteVersionFlags = 16 | 32;
 constexpr std::uint64_t kStandbySupportFlag = 64;
 constexpr std::uint64_t kTrafficReportFlag = 128;
 constexpr std::uint64_t kDefectReportFlag = 256;
@@ -311,6 +311,7 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
   if ((flags & kStubHubFlag) != 0) channel.stub_role = StubRole::kHub;
   if ((flags & kStubLeafFlag) != 0) channel.stub_role = StubRole::kLeaf;
   handshake.requests_hello_report = (flags & kHelloReportRequestFlag) != 0;
+  handshake.is_obsolete_version = (flags & kObsoleteVersionFlags) != 0;
   handshake.accepts_standby = (flags & kStandbySupportFlag) != 0;
   return is_valid;
 }
@@ -345,6 +346,7 @@ Bytes encode_packet(const PacketFields& fields) {
   }
   write_varint(writer, kFlags,
                (fields.channel.continues_train ? kTrainFlag : 0) |
+                   (fields.handshake.is_obsolete_version ? kObsoleteVersionFlags : 0) |
                    (fields.handshake.accepts_standby ? kStandbySupportFlag : 0) |
                    (fields.channel.is_probe && !is_compact ? kProbeFlag : 0) |
                    (fields.channel.has_hello_report ? kHelloReportFlag : 0) |

@@ -58,6 +58,8 @@ struct HandshakeFields {
   bool requests_hello_report = false;
   /// In a challenge or accept: version 0.3.0 puts a link on standby only if this is set.
   bool accepts_standby = false;
+  /// In a challenge or accept: the sender has version 0.2.0 or older.
+  bool is_obsolete_version = false;
   /// Both are only in a beacon: the time until the next one, and the sender's whole clock.
   Duration beacon_interval{};
   Instant clock{};

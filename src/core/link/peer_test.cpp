@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "link/authenticator.hpp"
+#include "link/packet.hpp"
 #include "link/test_network.hpp"
 
 namespace vento::link_test {
@@ -253,6 +254,30 @@ TEST(PeerScenarioTest, CountsMalformedPacketsAndRecognizesOtherVersions) {
   link_detail::Authenticator({kMeshKey}).sign_packet(source, payload);
   network.left.link->receive_packet(network.now, kInterface, source, payload);
   EXPECT_EQ(get_rejection(network.left), RejectionReason::kOtherVersion);
+}
+
+TEST(PeerScenarioTest, RefusesAnObsoleteVersionUntilItIsUpgraded) {
+  Network network(1);
+  network.right.conditions.loss_percent = 100;
+  const Ipv6Address& source = network.right.interface.link_local_address;
+  for (int step = 0; step < 1000; ++step) {
+    network.run_for(10ms);
+    for (const auto& sent : std::exchange(network.right.sent_packets, {})) {
+      link_detail::PacketFields fields = *link_detail::decode_packet(sent.second.payload);
+      fields.handshake.is_obsolete_version = fields.type != link_detail::PacketType::kHello;
+      Bytes payload = link_detail::encode_packet(fields);
+      link_detail::Authenticator({kMeshKey}).sign_packet(source, payload);
+      network.left.link->receive_packet(network.now, kInterface, source, payload);
+    }
+    if (step > 10) {
+      ASSERT_EQ(get_rejection(network.left), RejectionReason::kOtherVersion);
+    }
+  }
+  EXPECT_EQ(network.left.link->get_counters().neighbor_up_count, 0U);
+  network.set_loss(0);
+  network.restart_host(network.right);
+  EXPECT_TRUE(network.wait_for_adjacency(1s));
+  EXPECT_EQ(get_rejection(network.left), std::nullopt);
 }
 
 TEST(PeerScenarioTest, KeyRotationKeepsTheAdjacency) {
