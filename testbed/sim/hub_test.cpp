@@ -77,6 +77,19 @@ TEST_P(Hub, LeavesThatWereAloneRenumberOnce) {
   EXPECT_LT(report["reachable_s"], 1);
 }
 
+// The hub needs longer than its own join timeout, and than the repair hold of its leaves.
+TEST_P(Hub, StarvedHubReturnsWithoutRenumberingItsLeaves) {
+  RunInput input = build_hubs(1, GetParam(), 60);
+  input.settings.group_sizes = kDefaultGroupSizes;
+  input.settings.has_unlimited_cold_start = true;
+  input.scenario.nodes[0].cpu_mips = 10;
+  input.scenario.events = {{1s, {OperationKind::kPowerOff, {0}}}, {11s, {OperationKind::kStart, {0}}}};
+  input.scenario.duration = 45s;
+  auto [report, counts] = count_events(input, 1s);
+  EXPECT_EQ(counts["network_founded"], 0);
+  EXPECT_EQ(counts["renumbered"], 0);
+}
+
 TEST_P(Hub, AdmitsLeavesInWindowsAndEnlargesItsCommitteesAfterwards) {
   constexpr int kLargeLeafCount = 200;
   RunInput input = build_hubs(1, GetParam(), kLargeLeafCount);

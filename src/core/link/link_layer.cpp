@@ -292,7 +292,8 @@ void LinkLayer::poll(Instant now, std::vector<Packet>& packets) {
   state_->update_probe_budget();
   // A late hub reads between small batches, so that an election or a quorum round does not wait for a message
   // to every leaf in each step. Its hellos go out together, since they end the retries that it would read.
-  const bool is_interleaved = context.get_retry_interval(now) > 0s && state_->hello_timers.get_next_deadline() > now;
+  const bool is_interleaved =
+      context.get_retry_interval(now) > 0s && state_->hello_timers.get_next_deadline() > now;
   const std::size_t packet_limit =
       packets.size() + (is_interleaved
                             ? std::clamp(context.link_count / kLateBatchCount, kMinBatchSize, kMaxBatchSize)
@@ -318,12 +319,15 @@ void LinkLayer::poll(Instant now, std::vector<Packet>& packets) {
 
 bool LinkLayer::has_send_backlog() const { return state_->backlog_time != kNever; }
 
-void LinkLayer::report_delay(Instant now, Duration delay) { state_->context.load_meter.record_delay(now, delay); }
+void LinkLayer::report_delay(Instant now, Duration delay) {
+  state_->context.load_meter.record_delay(now, delay);
+}
 
 Duration LinkLayer::get_retry_pace(Instant now) const {
   const auto& neighbors = state_->context.neighbors;
-  const Duration pace = neighbors.size() == 1 ? neighbors.begin()->second->get_remote_pace().get_advertised_interval(now)
-                                              : state_->context.get_retry_interval(now);
+  const Duration pace = neighbors.size() == 1
+                            ? neighbors.begin()->second->get_remote_pace().get_advertised_interval(now)
+                            : state_->context.get_retry_interval(now);
   // The exact value changes in every poll, and each change reschedules the timers that depend on it.
   return pace > 0s ? Duration(std::bit_ceil(static_cast<std::uint64_t>(pace.count()))) : pace;
 }

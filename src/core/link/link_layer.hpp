@@ -57,7 +57,8 @@ class LinkLayer {
   /// Reports that the host has taken `delay` for work during which packets and timers had to wait.
   void report_delay(Instant now, Duration delay);
   /// Returns the retry interval that this node asks for as a late hub, or that its only neighbor does. It is
-  /// about the round trip of a message that the hub relays, rounded up to a power of two. 0 unless a hub is late.
+  /// about the round trip of a message that the hub relays, rounded up to a power of two. 0 unless a hub is
+  /// late.
   [[nodiscard]] Duration get_retry_pace(Instant now) const;
   /// Returns a time in the past if poll has work to do at once.
   [[nodiscard]] Instant get_next_deadline() const;

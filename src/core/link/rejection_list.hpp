@@ -12,12 +12,13 @@ class RejectionList {
   static constexpr std::size_t kMaxSize = 64;
   static constexpr Duration kLifetime = 45s;
 
-  /// Replaces the entry of the same peer or, if the list is full, the oldest. The hellos of an obsolete version
-  /// look valid, so kOneWay does not replace a recent kOtherVersion.
+  /// Replaces the entry of the same peer or, if the list is full, the oldest. The hellos of an obsolete
+  /// version look valid, so kOneWay does not replace a recent kOtherVersion.
   void add_peer(const RejectedPeer& peer) {
     const auto has_other_version = [&](const RejectedPeer& entry) {
       return entry.interface_index == peer.interface_index && entry.address == peer.address &&
-             entry.reason == RejectionReason::kOtherVersion && peer.last_heard_at - entry.last_heard_at <= kLifetime;
+             entry.reason == RejectionReason::kOtherVersion &&
+             peer.last_heard_at - entry.last_heard_at <= kLifetime;
     };
     if (peer.reason == RejectionReason::kOneWay && std::ranges::any_of(peers_, has_other_version)) return;
     remove_peer(peer.interface_index, peer.address);
