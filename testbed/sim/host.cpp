@@ -194,6 +194,7 @@ void Host::start_daemon() {
   cpu_.add_work(Activity::kCompute, kFirewallSetupCost);
   call_core([&] {
     node_ = std::make_unique<Node>(start_time, std::move(config), seed);
+    node_->get_link_layer().report_delay(start_time, start_time - get_local_time());
     if (settings_.has_certificates) {
       for (const Statement& statement : disk_.statements)
         node_->get_trust_service().get_store().restore_statement(statement);

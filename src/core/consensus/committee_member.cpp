@@ -96,8 +96,10 @@ void CommitteeMember::poll_election(const RouteScope& routes, bool has_quorum) {
       election_backoff_ > Duration{} ? 2 * relay_.get_saturated_round_trip() : 0s;
   const Duration transit_time =
       std::min(std::max(hand_over_delay_, saturated_link_delay), kMaxElectionTransitTime);
-  if (election_timer_.has_lasted(
-          context_, kElectionDelay + rank * kElectionRankDelay + election_backoff_ + transit_time)) {
+  // The vote request of a lower rank must arrive first, or the votes split.
+  const Duration rank_delay = std::max(kElectionRankDelay, relay_.get_hub_delay() / 2);
+  if (election_timer_.has_lasted(context_,
+                                 kElectionDelay + rank * rank_delay + election_backoff_ + transit_time)) {
     replica_.start_election();
     context_.request_pass();
   }

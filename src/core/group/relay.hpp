@@ -135,11 +135,13 @@ class Relay {
   /// measured, so each link counts as that slow.
   [[nodiscard]] Duration estimate_round_trip(const Path& path, GroupId group) const;
 
+  /// See LinkLayer::get_retry_pace.
+  [[nodiscard]] Duration get_hub_delay() const { return links_.get_retry_pace(context_.now); }
   /// Returns the round trip of the saturated link that a recent request of this node had to cross, or that of
   /// a late hub, or 0.
   [[nodiscard]] Duration get_saturated_round_trip() const {
     return std::max(context_.has_reached(notice_expiry_) ? Duration{} : saturated_round_trip_,
-                    links_.get_retry_pace(context_.now));
+                    get_hub_delay());
   }
 
   [[nodiscard]] bool can_send(const Path& path) const {
