@@ -233,7 +233,13 @@ void Channel::schedule_acknowledgment(Instant now, const ChannelFields& fields, 
   if (fields.is_probe || !fields.segments.empty()) {
     const bool is_urgent =
         ++unacknowledged_packet_count_ >= kPacketsPerAcknowledgment || fields.is_probe || follows_gap;
-    flush_at_ = std::min(flush_at_, is_urgent ? now : now + quality_.get_ack_delay());
+    // A neighbor that sends beacons is on a crowded segment too, and waits as long before a retry.
+    const Duration segment_delay =
+        liveness_.has_beacons(now)
+            ? std::min(get_small_frame_interval(), policy_.probing.min_retry_interval / 2)
+            : 0s;
+    flush_at_ =
+        std::min(flush_at_, is_urgent ? now : now + std::max(quality_.get_ack_delay(), segment_delay));
   }
 }
 
@@ -642,10 +648,10 @@ Instant Channel::get_send_time(Priority priority) const {
   Instant release_time = pacer_.get_release_time(priority);
   if (is_lookup_waiting(priority))
     release_time = is_shared() ? pacer_.get_release_time(Priority::kRouting) : Instant::min();
-  return std::max(
-      {data_time, partial_packet_time_ + quality_.get_coalescing_delay(),
-       priority == Priority::kControl ? Instant::min() : small_frame_time_ + get_small_frame_interval(),
-       size_limiter_.get_release_time(priority), std::min(release_time, borrow_time)});
+  const bool is_spaced = priority != Priority::kControl && !is_lookup_waiting(priority);
+  return std::max({data_time, partial_packet_time_ + quality_.get_coalescing_delay(),
+                   is_spaced ? small_frame_time_ + get_small_frame_interval() : Instant::min(),
+                   size_limiter_.get_release_time(priority), std::min(release_time, borrow_time)});
 }
 
 Instant Channel::get_deadline() const {

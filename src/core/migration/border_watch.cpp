@@ -229,7 +229,19 @@ void BorderWatch::publish_unmerged_network() {
   const NetworkId network_id = addresses.empty() ? 0 : addresses.front().prefix.network_id;
   border_timer_.update(context_,
                        network_id != 0 && groups_.get_summary_index().has_foreign_neighbor(network_id));
-  if (border_timer_.has_lasted(context_, kPublicationDelay) && !groups_.is_waiting_for_hub())
+  // The routers of a crowded segment exchange every route in all pairs, so their merge is known to be slow.
+  const auto is_on_crowded_segment = [&] {
+    constexpr std::ptrdiff_t kMinSegmentSize = 12;
+    return std::ranges::count_if(groups_.get_summaries(), [&](const auto& entry) {
+             return entry.second.network.id == network_id && !entry.second.is_leaf &&
+                    links_.has_beacons(entry.first);
+           }) >= kMinSegmentSize;
+  };
+  const NetworkRank adjacent = groups_.get_summary_index().get_greatest_network();
+  const bool is_slow_merge = network_id != 0 && adjacent.id != network_id &&
+                             adjacent.node_count >= kSmallNetworkSize && is_on_crowded_segment();
+  if (is_slow_merge ||
+      (border_timer_.has_lasted(context_, kPublicationDelay) && !groups_.is_waiting_for_hub()))
     groups_.get_network_routes().publish_network(network_id);
 }
 
