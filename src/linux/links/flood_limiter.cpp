@@ -7,15 +7,21 @@ namespace {
 
 /// Sampling starts at this many useless packets a second.
 constexpr int kMinFloodRate = 2048;
+/// The most useless packets of a sample in one window. They take 2% of a router's CPU.
+constexpr int kMaxSampleCount = 256;
 /// The daemon is slow if it reads packets this late. It then decides after fewer of them, but sampling
 /// starts only after more than the stations of a sector send at once.
 constexpr Duration kSlowReadDelay = 250ms;
 constexpr int kMinStartCount = 64;
 constexpr int kMinSampleCount = 16;
-constexpr int kReadCountPerSample = 4;
 constexpr Duration kFloodWindow = 1s;
+/// Each packet that a slow daemon reads can cost it a whole time slice of the flood's software interrupts, so
+/// its sample is spread over this many windows.
+constexpr int kSlowWindowCount = 8;
 constexpr int kMinUselessPerUseful = 9;
 constexpr std::uint32_t kRecoveryStep = 4;
+/// Two windows end any sampling of a slow daemon.
+constexpr std::uint32_t kSlowRecoveryStep = 256;
 constexpr std::uint32_t kMaxRatio = 1U << 16U;
 /// Bounds the size of the socket filter.
 constexpr std::size_t kMaxSampledClassCount = 64;
@@ -26,6 +32,10 @@ bool FloodLimiter::Meter::is_mostly_useless() const {
   return useless_count > kMinUselessPerUseful * useful_count;
 }
 
+int FloodLimiter::Meter::get_max_sample_count() const { return is_slow ? kMinSampleCount : kMaxSampleCount; }
+
+Duration FloodLimiter::Meter::get_window() const { return kFloodWindow * (is_slow ? kSlowWindowCount : 1); }
+
 bool FloodLimiter::record_packet(Instant now, Instant arrival_time, PacketClass packet_class,
                                  bool is_useful) {
   const auto entry =
@@ -33,29 +43,25 @@ bool FloodLimiter::record_packet(Instant now, Instant arrival_time, PacketClass 
   if (entry == meters_.end() || arrival_time < entry->second.start_time) return false;
   Meter& meter = entry->second;
   ++(is_useful ? meter.useful_count : meter.useless_count);
-  const bool is_slow = now - arrival_time >= kSlowReadDelay;
-  const int min_count = meter.ratio == 1 ? kMinStartCount : kMinSampleCount;
-  if (meter.useless_count < (is_slow ? min_count : meter.max_sample_count)) return false;
-  const auto get_rate = [&meter](Instant end_time) {
-    return kFloodWindow * meter.useless_count / std::max<Duration>(end_time - meter.start_time, 1us);
+  Meter next{.start_time = now, .is_slow = meter.is_slow || now - arrival_time >= kSlowReadDelay};
+  if (meter.useless_count < (next.is_slow && meter.ratio == 1 ? kMinStartCount : next.get_max_sample_count()))
+    return false;
+  const auto get_count = [&](Duration window) {
+    return window * meter.useless_count / std::max<Duration>(arrival_time - meter.start_time, 1us);
   };
-  const auto max_sample_count = static_cast<int>(
-      std::clamp<std::int64_t>(is_slow ? get_rate(now) / kReadCountPerSample : kMaxSampleCount,
-                               kMinSampleCount, meter.max_sample_count));
-  const std::int64_t arrival_rate = get_rate(arrival_time);
+  const std::int64_t excess = get_count(next.get_window()) / next.get_max_sample_count();
   const bool is_flooded =
-      meter.is_mostly_useless() && arrival_rate > (meter.ratio == 1 ? kMinFloodRate : max_sample_count);
+      meter.is_mostly_useless() && (meter.ratio == 1 ? get_count(1s) > kMinFloodRate : excess > 0);
   if (!is_flooded || meter.ratio == kMaxRatio ||
       (meter.ratio == 1 && sampled_class_count_ == kMaxSampledClassCount)) {
-    meter = {.start_time = arrival_time, .ratio = meter.ratio, .max_sample_count = meter.max_sample_count};
+    meter = {.start_time = arrival_time, .ratio = meter.ratio, .is_slow = meter.is_slow};
     return false;
   }
   sampled_class_count_ += meter.ratio == 1 ? 1 : 0;
   // One step must suffice, since a slow daemon takes seconds to read the packets that precede the next.
-  const std::uint64_t step = 2 * std::bit_ceil(static_cast<std::uint64_t>(arrival_rate / max_sample_count));
-  meter = {.start_time = now,
-           .ratio = static_cast<std::uint32_t>(std::min<std::uint64_t>(meter.ratio * step, kMaxRatio)),
-           .max_sample_count = max_sample_count};
+  const std::uint64_t step = 2 * std::bit_ceil(static_cast<std::uint64_t>(excess));
+  next.ratio = static_cast<std::uint32_t>(std::min<std::uint64_t>(meter.ratio * step, kMaxRatio));
+  meter = next;
   return true;
 }
 
@@ -63,17 +69,18 @@ bool FloodLimiter::poll(Instant input_time) {
   bool has_changed = false;
   for (auto entry = meters_.begin(); entry != meters_.end();) {
     Meter& meter = entry->second;
-    if (input_time >= meter.start_time + kFloodWindow) {
+    if (input_time >= meter.start_time + meter.get_window()) {
       // The sample is at most half a flood after the step.
-      const bool is_small = meter.useless_count * 2 * int{kRecoveryStep} < meter.max_sample_count;
+      const bool is_small = meter.useless_count * 2 * int{kRecoveryStep} < meter.get_max_sample_count();
       // A flood may only have paused.
-      const std::uint32_t step = meter.useless_count <= meter.useful_count ? kRecoveryStep * kRecoveryStep
+      const std::uint32_t end_step = meter.is_slow ? kSlowRecoveryStep : kRecoveryStep * kRecoveryStep;
+      const std::uint32_t step = meter.useless_count <= meter.useful_count ? end_step
                                  : is_small                                ? kRecoveryStep
                                                                            : 1;
       const std::uint32_t ratio = std::max(meter.ratio / step, 1U);
       has_changed |= ratio != meter.ratio;
       sampled_class_count_ -= meter.ratio > 1 && ratio == 1 ? 1 : 0;
-      meter = {.start_time = input_time, .ratio = ratio, .max_sample_count = meter.max_sample_count};
+      meter = {.start_time = input_time, .ratio = ratio, .is_slow = meter.is_slow};
       if (ratio == 1) {
         entry = meters_.erase(entry);
         continue;

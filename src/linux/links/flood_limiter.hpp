@@ -2,7 +2,7 @@
 //
 // A class of packets is flooded if it delivers many that are useless to the link layer, and few others. The
 // kernel then delivers only a sample of it, which shows when the flood ends. Rates follow the arrival times,
-// so a slow daemon finds a flood too. Its sample is at most a quarter of what it reads.
+// so a slow daemon finds a flood too. Its sample is at most two packets a second.
 #pragma once
 
 #include "os/link_socket.hpp"
@@ -19,18 +19,17 @@ class FloodLimiter {
   [[nodiscard]] LinkSocket::SamplingRatios list_sampling_ratios() const;
 
  private:
-  /// That takes 2% of a router's CPU.
-  static constexpr int kMaxSampleCount = 256;
-
   struct Meter {
     /// The counts start here. Earlier packets have passed another filter.
     Instant start_time;
     int useless_count = 0;
     int useful_count = 0;
     std::uint32_t ratio = 1;
-    /// The most useless packets that the sample may have in a second.
-    int max_sample_count = kMaxSampleCount;
+    bool is_slow = false;
 
+    /// The sample may have this many useless packets in one window.
+    [[nodiscard]] int get_max_sample_count() const;
+    [[nodiscard]] Duration get_window() const;
     [[nodiscard]] bool is_mostly_useless() const;
   };
 

@@ -46,8 +46,8 @@ TEST_F(FloodLimiterTest, DeliversFewUselessPacketsAndMostlyUsefulOnes) {
 TEST_F(FloodLimiterTest, BacklogFromBeforeAChangeDoesNotCount) {
   for (int index = 0; index < 5000; ++index)
     limiter.record_packet(now + 10s, now + 100us * index, kHellos, false);
-  // One step leaves at most 8 of the 10,000 packets a second.
-  EXPECT_EQ(get_ratio(), 2048U);
+  // One step leaves at most one of the 10,000 packets a second.
+  EXPECT_EQ(get_ratio(), 16384U);
 }
 
 TEST_F(FloodLimiterTest, ASlowReaderGetsASampleThatItCanRead) {
@@ -55,9 +55,8 @@ TEST_F(FloodLimiterTest, ASlowReaderGetsASampleThatItCanRead) {
   for (const Instant start = now; get_ratio() == 1; ++read_count)
     limiter.record_packet(now += 20ms, start + 20us * read_count, kHellos, false);
   EXPECT_EQ(read_count, 64);
-  EXPECT_LE(offer_packets(50'000, 0), 3 * 16);
-  offer_packets(1, 100);
-  offer_packets(1, 100);
+  EXPECT_LE(offer_packets(50'000, 0), 3 * 2);
+  for (int second = 0; second < 24; second += 3) offer_packets(1, 100);
   EXPECT_EQ(get_ratio(), 1U);
 }
 
