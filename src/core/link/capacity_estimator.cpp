@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "link/link_timers.hpp"
+
 namespace vento::link_detail {
 namespace {
 
@@ -25,9 +27,7 @@ constexpr Duration kMinSlowTrainBackoff = 100ms;
 constexpr int kBackoffRoundTripCount = 120;
 /// Longer than the pacer's 5 s window, which has capacity for one full trial.
 constexpr Duration kMinFullTrialBackoff = 6s;
-constexpr Duration kExactResultLifetime = 10s;
 constexpr Duration kMaxTrialBackoff = 60s;
-constexpr Duration kStandingQueueDelay = 100ms;
 constexpr Duration kStandingQueuePeriod = 500ms;
 constexpr std::uint32_t kStandingQueueSampleCount = 6;
 constexpr int kCapacityReductionFactor = 8;
@@ -133,7 +133,7 @@ void CapacityEstimator::record_train(Instant now, const TrainReport& train, Dura
     is_measured_ |= is_complete;
     // A preempted sender leaves one gap that is much longer than the others.
     if (is_complete && train.longest_gap * size < 2 * train.duration * kFullPacketSize)
-      exact_until_ = now + kExactResultLifetime;
+      exact_until_ = now + kRateSampleInterval;
     schedule_ = {
         .next_trial_at = std::min(schedule_.next_trial_at, now + Duration(1s) * kBytesBetweenTrials / rate),
         // The limit of this neighbor does not apply to the others.
@@ -214,7 +214,7 @@ void TrialSchedule::postpone_trials(Instant now, Duration min_backoff) {
 }
 
 void CapacityEstimator::record_excess_delay(Instant now, Duration excess_delay) {
-  if (excess_delay < kStandingQueueDelay) {
+  if (excess_delay < kMinQueueRoundTrip) {
     queued_sample_count_ = 0;
   } else if (++queued_sample_count_ == 1) {
     queue_seen_at_ = now;

@@ -8,6 +8,7 @@
 
 #include <optional>
 
+#include "link/link_timers.hpp"
 #include "link/packet.hpp"
 
 namespace vento::link_detail {
@@ -17,10 +18,6 @@ inline constexpr std::int64_t kDefaultCapacity = 32'000;
 inline constexpr std::int64_t kMaxCapacity = 125'000'000;
 /// The least size of a packet that has no room for a further segment.
 inline constexpr std::int64_t kMinFullPacketSize = 1150;
-/// A link with a longer minimum round trip may be a slow bridge.
-inline constexpr Duration kMaxRadioRoundTrip = 20ms;
-/// With a minimum round trip of this length, an unmeasured link counts as one of kDefaultCapacity.
-inline constexpr Duration kMinSlowBridgeRoundTrip = 40ms;
 
 /// Returns whether two neighbors of a segment with these minimum round trips probably have similar links.
 bool is_similar_round_trip(Duration first, Duration second);

@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "link/link_timers.hpp"
+
 namespace vento::link_detail {
 namespace {
 
@@ -16,13 +18,9 @@ constexpr int kPacketsPerAcknowledgment = 4;
 constexpr int kMaxTrainLength = 9;
 constexpr PacketNumber kMaxUnheardAcknowledgmentCount = 3;
 constexpr int kMaxClockDriftPercent = 1;
-constexpr Duration kStallThreshold = 100ms;
 constexpr Duration kMinSlowRoundTrip = 10ms;
 /// 2 Mbit/s, and the time of one full packet at 256 kbit/s.
 constexpr std::int64_t kMarginalCapacity = 8 * kDefaultCapacity;
-/// A longer round trip on a shared segment suggests a queue, which a trial would lengthen.
-constexpr Duration kMaxSegmentTrialRoundTrip = 100ms;
-constexpr Duration kMaxMarginalResponseTime = 40ms;
 /// Above this congestion delay the queue may be full, so each segment must fit in a small packet.
 constexpr Duration kLongQueueDelay = 2s;
 /// A route change has about 15 bytes, and its packet and acknowledgment have 160 bytes of headers.
@@ -36,15 +34,12 @@ constexpr std::uint32_t kMaxTailRepeatCount = 4;
 constexpr std::size_t kMaxCopySize = 2 * kMaxPacketSize;
 /// Below the acknowledgment delay of a fast link, so that a batch acknowledges the neighbor's batch.
 constexpr Duration kBatchInterval = 10ms;
-/// A quiet channel sends two messages at once. One message per interval keeps it busy.
-constexpr Duration kBacklogPerMessage = 2 * kBatchInterval;
 constexpr Duration kUnbatchedBacklog = 3 * kBatchInterval;
 /// The hellos and challenges of one handshake. The budget has room for only one in 5 s.
 constexpr std::size_t kHandshakeSize = 400;
 /// This many channels of a segment each send one small frame in the time that its queue takes. With their
 /// acknowledgments, that keeps the queue at about 50 frames.
 constexpr std::int64_t kChannelsPerQueueDelay = 24;
-constexpr Duration kRecoveryProbeInterval = 500ms;
 /// A radio may deliver only this fraction of the rate that a train has measured.
 constexpr int kLoadedRateDivisor = 2;
 /// Limits the compression histories of one segment to 1.5 MiB.
@@ -303,7 +298,7 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
 std::int64_t Channel::get_capacity() const {
   if (policy_.configured_capacity != 0) return policy_.configured_capacity;
   // No train crosses a marginal link. A slow one has a longer round trip, at the latest when a queue forms.
-  const bool is_short = quality_.get_retransmission_timeout() <= kMaxMarginalResponseTime;
+  const bool is_short = quality_.get_retransmission_timeout() <= kMinSlowBridgeRoundTrip;
   return std::max(capacity_estimator_.get_capacity(),
                   cost_.is_marginal() && is_short ? kMarginalCapacity : 0);
 }
@@ -330,7 +325,7 @@ void Channel::update_load(Instant now) {
 
 Instant Channel::get_recovery_probe_time() const {
   return !liveness_.is_waiting() && cost_.is_recovering()
-             ? largest_received_at_ + kRecoveryProbeInterval * policy_.share_count
+             ? largest_received_at_ + kLossSampleInterval * policy_.share_count
              : kNever;
 }
 
@@ -375,7 +370,7 @@ void Channel::resume_pacer(Instant now, Instant full_time) {
 }
 
 void Channel::detect_stall(Instant now) {
-  if (now - liveness_.get_deadline() > kStallThreshold) {
+  if (now - liveness_.get_deadline() > kMinProcessDelay) {
     stall_end_ = now;
   }
 }
@@ -491,7 +486,8 @@ void Channel::fill_batch(Instant now, Priority priority, SegmentBatch& batch) {
       break;
     }
     produce_at_ = Instant::min();
-    backlog_end_ = std::clamp(backlog_end_, now, now + kUnbatchedBacklog) + kBacklogPerMessage;
+    // A quiet channel sends two messages at once. One message per interval keeps it busy.
+    backlog_end_ = std::clamp(backlog_end_, now, now + kUnbatchedBacklog) + 2 * kBatchInterval;
     // The listener considers the message sent. Only a new adjacency makes it send that state again.
     has_stream_error_ |= !enqueue_message(priority, std::move(message));
     sender.fill_batch(batch);
@@ -573,7 +569,7 @@ Instant Channel::get_measurement_time() const {
   const Duration round_trip = quality_.get_min_round_trip();
   // A share of the default capacity is too little for a start, so a segment without a queue cannot wait.
   const bool is_clear_segment =
-      is_shared() && std::max(round_trip, quality_.get_latest_round_trip()) < kMaxSegmentTrialRoundTrip;
+      is_shared() && std::max(round_trip, quality_.get_latest_round_trip()) < kMinQueueRoundTrip;
   const bool is_first = policy_.trials.capacity == 0 && (round_trip < kMaxRadioRoundTrip || is_clear_segment);
   const bool is_first_on_segment = is_first && is_shared();
   if (liveness_.is_paced() && !is_first_on_segment) return kNever;

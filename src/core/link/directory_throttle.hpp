@@ -5,6 +5,7 @@
 #pragma once
 
 #include "link/link_quality.hpp"
+#include "link/link_timers.hpp"
 
 namespace vento::link_detail {
 
@@ -15,9 +16,6 @@ class DirectoryThrottle {
 
   /// Messages that are not urgent yield at this fraction of the queueing delay at which urgent ones do.
   static constexpr int kBackgroundFactor = 96;
-
-  /// The host may need this long to report the user traffic of a new link.
-  static constexpr Duration kTrafficDetectionTime = 4s;
 
   DirectoryThrottle(Instant now, const LinkQuality& quality)
       : quality_(quality), detection_end_(now + kTrafficDetectionTime) {}

@@ -13,8 +13,9 @@ class FlapDamper {
  public:
   /// Returns true if this failure suppresses the peer.
   bool record_failure(Instant now) {
-    penalty_end_ = std::min(std::max(penalty_end_, now) + kPenaltyPerFailure, now + kMaxPenalty);
-    release_time_ = now + (penalty_end_ - now - kFreePenalty) / kSuppressionDivisor;
+    penalty_end_ = std::min(std::max(penalty_end_, now) + kPenaltyPerFailure,
+                            now + kMaxFailureCount * kPenaltyPerFailure);
+    release_time_ = now + (penalty_end_ - now - kFreeFailureCount * kPenaltyPerFailure) / kSuppressionDivisor;
     // The suppression is no evidence of a stable link.
     if (is_unstable(now)) unstable_until_ = std::max(unstable_until_, release_time_ + kRepetitionWindow);
     return release_time_ > now;
@@ -36,8 +37,8 @@ class FlapDamper {
 
  private:
   static constexpr Duration kPenaltyPerFailure = 20s;
-  static constexpr Duration kFreePenalty = 60s;
-  static constexpr Duration kMaxPenalty = 120s;
+  static constexpr int kFreeFailureCount = 3;
+  static constexpr int kMaxFailureCount = 6;
   static constexpr int kSuppressionDivisor = 6;
 
   Instant penalty_end_ = Instant::min();

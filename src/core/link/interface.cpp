@@ -1,21 +1,21 @@
 #include "link/interface.hpp"
 
+#include "link/link_timers.hpp"
+
 namespace vento::link_detail {
 namespace {
 
-constexpr Duration kFirstHelloInterval = 20ms;
 /// The interval grows by the elapsed time over this divisor: 30 hellos in 1 s, 56 in 3 s.
 constexpr int kHelloGrowthDivisor = 32;
 /// Hellos 20 ms apart take 70% of 64 kbit/s, and would delay the report that ends them.
 constexpr int kRoundTripsPerHello = 40;
 constexpr Duration kMaxIsolatedHelloInterval = 2s;
-constexpr Duration kMaxUnverifiedHelloInterval = 4s;
+/// With a neighbor: the limit of the growth, and the least interval of beacons.
+constexpr Duration kNeighborHelloInterval = 4s;
 constexpr Duration kSteadyHelloInterval = 12s;
-constexpr Duration kBusyHelloInterval = 500ms;
 /// With this many neighbors, hellos are beacons. Up to 35 nodes send five a second in total.
 constexpr std::uint32_t kMinBeaconNeighborCount = 4;
 constexpr Duration kBeaconIntervalPerNeighbor = 200ms;
-constexpr Duration kMinBeaconInterval = 4s;
 /// With its jitter, it leaves time for the probes that detect a failure within 12 s.
 constexpr Duration kMaxBeaconInterval = 6800ms;
 constexpr int kBeaconJitterDivisor = 4;
@@ -34,7 +34,6 @@ constexpr std::int64_t kIsolatedDiscoveryPercent = 10;
 constexpr std::int64_t kDiscoveryPercent = 1;
 constexpr std::int64_t kBusyProbePercent = 5;
 constexpr Duration kMaxSharedSegmentInterval = 640ms;
-constexpr Duration kSlowPeriod = 15s;
 /// Hellos and challenges at this interval take 12% of 64 kbit/s.
 constexpr Duration kMinSlowRetryInterval = 250ms;
 constexpr Duration kMaxSlowRetryInterval = 1s;
@@ -67,7 +66,7 @@ Duration Interface::get_paced_hello_interval(Duration pace) const {
 }
 
 void Interface::add_neighbor(Duration handshake_round_trip, Duration pace) {
-  const Duration interval = std::min(kRoundTripsPerHello * handshake_round_trip, kMaxUnverifiedHelloInterval);
+  const Duration interval = std::min(kRoundTripsPerHello * handshake_round_trip, kNeighborHelloInterval);
   min_hello_interval_ = neighbor_count_ == 0 ? interval : std::min(min_hello_interval_, interval);
   ++neighbor_count_;
   postpone_hello(std::max(min_hello_interval_, get_paced_hello_interval(pace)));
@@ -83,7 +82,7 @@ void Interface::remove_neighbor(Instant now) {
 }
 
 void Interface::record_slow_round_trip(Instant now, Duration round_trip) {
-  slow_until_ = now + kSlowPeriod;
+  slow_until_ = now + kDelayMemory;
   slow_retry_interval_ = std::clamp(round_trip / 2, kMinSlowRetryInterval, kMaxSlowRetryInterval);
 }
 
@@ -124,7 +123,7 @@ void Interface::postpone_hello(Duration min_interval) {
 }
 
 void Interface::request_hello(Instant now) {
-  const Duration interval = adjust_interval(now, kBusyHelloInterval * (1 + neighbor_count_ / 4), {});
+  const Duration interval = adjust_interval(now, kLossSampleInterval * (1 + neighbor_count_ / 4), {});
   if (previous_hello_at_ + interval < next_hello_at_)
     schedule_hello(std::max(now, previous_hello_at_ + interval));
 }
@@ -165,12 +164,12 @@ Duration Interface::get_hello_interval(Instant now) const {
     const Duration steady_interval = neighbor_count_ < kMinBeaconNeighborCount
                                          ? kSteadyHelloInterval
                                          : std::clamp(kBeaconIntervalPerNeighbor * neighbor_count_,
-                                                      kMinBeaconInterval, kMaxBeaconInterval);
+                                                      kNeighborHelloInterval, kMaxBeaconInterval);
     return adjust_interval(now, std::min(1s + 3 * elapsed, steady_interval), elapsed);
   }
-  const Duration limit = neighbor_count_ == 0 ? kMaxIsolatedHelloInterval : kMaxUnverifiedHelloInterval;
+  const Duration limit = neighbor_count_ == 0 ? kMaxIsolatedHelloInterval : kNeighborHelloInterval;
   return adjust_interval(
-      now, std::clamp(kFirstHelloInterval + elapsed / kHelloGrowthDivisor, min_hello_interval_, limit),
+      now, std::clamp(kMinLinkRetryInterval + elapsed / kHelloGrowthDivisor, min_hello_interval_, limit),
       elapsed);
 }
 
@@ -178,8 +177,8 @@ Duration Interface::adjust_interval(Instant now, Duration interval, Duration ela
   const Duration rate_interval =
       get_interval_for_share(neighbor_count_ == 0 ? kIsolatedDiscoveryPercent : kDiscoveryPercent);
   const Duration minimum =
-      std::max(rate_interval, std::clamp<Duration>(kFirstHelloInterval * neighbor_count_, kFirstHelloInterval,
-                                                   kMaxSharedSegmentInterval));
+      std::max(rate_interval, std::clamp<Duration>(kMinLinkRetryInterval * neighbor_count_,
+                                                   kMinLinkRetryInterval, kMaxSharedSegmentInterval));
   return std::max<Duration>({interval, minimum, is_slow(now) ? slow_retry_interval_ : 0s}) *
          (elapsed > kUnscaledPeriod ? idle_interval_scale_ : 1);
 }

@@ -3,6 +3,7 @@
 
 #include "link/channel.hpp"
 #include "link/deadline_queue.hpp"
+#include "link/link_timers.hpp"
 #include "link/retry_pace.hpp"
 
 namespace vento::link_detail {
@@ -15,7 +16,7 @@ class Interface {
   /// `config` must have the same index and addresses as before.
   void set_config(const InterfaceConfig& config);
   /// Leaves the link to the handshake with a peer that was just heard.
-  void record_new_peer() { postpone_hello(kHandshakeHelloInterval); }
+  void record_new_peer() { postpone_hello(kLinkRetryInterval); }
   /// Spaces the hellos as the sender of a packet asks.
   void record_retry_interval(Instant now, Duration interval);
   /// `pace` is the retry interval that either end asks for, or 0.
@@ -53,9 +54,6 @@ class Interface {
   [[nodiscard]] std::uint32_t get_generation() const { return generation_; }
 
  private:
-  /// Longer than a handshake at 64 kbit/s.
-  static constexpr Duration kHandshakeHelloInterval = 200ms;
-
   void update_policy();
   /// Sends the next hello no earlier than `min_interval` after the previous one.
   void postpone_hello(Duration min_interval);

@@ -2,13 +2,13 @@
 
 #include <utility>
 
+#include "link/link_timers.hpp"
 #include "link/rate_filter.hpp"
 
 namespace vento::link_detail {
 namespace {
 
 constexpr int kMaxDeferredUpdates = 12;
-constexpr Duration kFreeRoundTrip = 20ms;
 constexpr Duration kRoundTripPerCostUnit = 4ms;
 constexpr std::int64_t kMaxDelayCost = 96;
 /// Reached at 128 kbit/s without loss.
@@ -25,7 +25,6 @@ constexpr float kMinProvenCount = 6;
 /// A shorter queue than this cannot be full.
 constexpr std::int64_t kMinQueueSize = 6 * kFullPacketSize;
 constexpr Duration kMinQueueDelay = 1ms;
-constexpr Duration kMaxQueueDelay = 100ms;
 /// About this share of the probes of a link with constant loss is followed by an early one.
 constexpr float kMaxRecoveringRunProbability = 0.15F;
 
@@ -47,7 +46,7 @@ void LinkCost::set_rate(std::int64_t rate, bool is_from_radio) {
 
 void LinkCost::record_round_trip(Duration sample, std::int64_t capacity, bool is_loaded) {
   const Duration min_delay =
-      std::clamp(kMinQueueSize * Duration(1s) / capacity, kMinQueueDelay, kMaxQueueDelay);
+      std::clamp(kMinQueueSize * Duration(1s) / capacity, kMinQueueDelay, kMinQueueRoundTrip);
   // The minimum of an adjacency that has always had load may itself include the queue.
   const bool is_minimum_known = !is_loaded || quality_.has_round_trip_estimate();
   const Duration minimum = quality_.get_min_round_trip();
@@ -134,7 +133,7 @@ void LinkCost::update_loss_factor() {
 void LinkCost::update_delay_cost() {
   if (!quality_.has_round_trip_estimate()) return;
   const auto target = static_cast<std::uint32_t>(std::clamp<std::int64_t>(
-      (quality_.get_min_round_trip() - kFreeRoundTrip) / kRoundTripPerCostUnit, 0, kMaxDelayCost));
+      (quality_.get_min_round_trip() - kMaxRadioRoundTrip) / kRoundTripPerCostUnit, 0, kMaxDelayCost));
   if (target == 0 || is_significant_change(kBaseCost + delay_cost_, kBaseCost + target)) delay_cost_ = target;
 }
 

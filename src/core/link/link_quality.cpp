@@ -3,6 +3,8 @@
 #include <cmath>
 #include <utility>
 
+#include "link/link_timers.hpp"
+
 namespace vento::link_detail {
 namespace {
 
@@ -11,15 +13,9 @@ constexpr std::uint64_t kMaxCountedGap = 6;
 /// Below this ratio, random loss causes such a gap once in 15,000 packets.
 constexpr float kMaxOutageLossRatio = 0.2F;
 constexpr float kMinLossSampleCount = 12;
-constexpr Duration kMinRetransmissionTimeout = 20ms;
-constexpr Duration kMaxRetransmissionTimeout = 5s;
 constexpr Duration kMinDeviationMargin = 5ms;
 /// Limits how far one long stall of this process can raise the retransmission and failure timeouts.
 constexpr Duration kMaxResponseTimeStep = 1s;
-constexpr Duration kUncongestedRoundTrip = 100ms;
-/// A longer minimum may be serialization time, and the first messages on such a link then double the round
-/// trip.
-constexpr Duration kMaxFastRoundTrip = 60ms;
 constexpr int kQueueMarginFactor = 4;
 constexpr Duration kMaxCongestionMargin = 500ms;
 constexpr int kCoalescingDivisor = 8;
@@ -35,7 +31,7 @@ constexpr float kMaxEndedRunProbability = 1e-5F;
 constexpr int kMinLossFreeUpdateCount = 4;
 
 Duration to_congestion_delay(Duration round_trip) {
-  return std::clamp(round_trip - kUncongestedRoundTrip, Duration::zero(), kMaxRetransmissionTimeout);
+  return std::clamp(round_trip - kMinQueueRoundTrip, Duration::zero(), kMaxLinkRoundTrip);
 }
 
 }  // namespace
@@ -141,7 +137,7 @@ void LinkQuality::age_estimates(Instant now) {
 
 Duration LinkQuality::get_queue_margin() const {
   const Duration excess =
-      std::max(latest_round_trip_ - kUncongestedRoundTrip, get_min_round_trip() - kMaxFastRoundTrip);
+      std::max(latest_round_trip_ - kMinQueueRoundTrip, get_min_round_trip() - kMaxFastRoundTrip);
   return std::clamp(kQueueMarginFactor * excess, Duration::zero(), kMaxCongestionMargin);
 }
 
@@ -164,7 +160,7 @@ Duration LinkQuality::get_retransmission_timeout() const {
   return std::clamp(
       (congestion_delay_ > 0s ? std::max(smoothed_round_trip_, latest_round_trip_) : smoothed_round_trip_) +
           get_round_trip_margin() + get_congested_ack_delay(),
-      kMinRetransmissionTimeout, kMaxRetransmissionTimeout);
+      kMinLinkRetryInterval, kMaxLinkRoundTrip);
 }
 
 Duration LinkQuality::get_coalescing_delay() const {
@@ -178,7 +174,7 @@ Duration LinkQuality::get_congested_ack_delay() const {
 
 Duration LinkQuality::get_ack_delay() const {
   return std::max(get_congested_ack_delay(),
-                  kMinRetransmissionTimeout - kMinDeviationMargin - smoothed_round_trip_ * 3 / 2);
+                  kMinLinkRetryInterval - kMinDeviationMargin - smoothed_round_trip_ * 3 / 2);
 }
 
 float LinkQuality::get_round_trip_loss() const {

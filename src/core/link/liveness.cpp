@@ -1,5 +1,7 @@
 #include "link/liveness.hpp"
 
+#include "link/link_timers.hpp"
+
 namespace vento::link_detail {
 namespace {
 
@@ -16,14 +18,12 @@ constexpr Duration kUrgentRetryInterval = 42ms;
 /// While the neighbor's kernel answers, its daemon is late, and each retry only adds to its work.
 /// Except on a stub link, a cut during the stall must become suspect within a second.
 constexpr Duration kMaxStallRetryInterval = 600ms;
-constexpr Duration kMaxStubStallRetryInterval = 2s;
 /// A single answer more likely follows a lost retry.
 constexpr std::uint32_t kMinStallAnswerCount = 2;
 constexpr std::uint32_t kRetriesPerDoubling = 3;
 constexpr std::uint32_t kMaxDoublingCount = 4;
 /// Behind a long queue, only early probes can be answered before the failure timeout.
 constexpr Duration kMaxFirstRetryDelay = 800ms;
-constexpr Duration kMaxRetryInterval = 200ms;
 constexpr int kAdvanceDivisor = 32;
 constexpr int kLeafAdvanceCount = 3;
 /// An exchange on a marginal link takes 10 packets or more, and a late hub can have hundreds of leaves. Their
@@ -35,7 +35,6 @@ constexpr std::uint32_t kSpacedRetryCount = 3;
 constexpr Duration kMinSpacedRetryInterval = 500ms;
 /// Busy probes take 4.5% of 64 kbit/s, so their interval grows to this multiple of the congestion delay.
 constexpr int kCongestedProbeFactor = 10;
-constexpr Duration kMaxCongestedProbeInterval = 5s;
 /// A probe has about 100 bytes, so one for this many bytes of capacity takes less than 1%.
 constexpr std::int64_t kBytesPerRapidProbe = 12'500;
 /// A probe that follows a user packet more closely than half of their spacing saves few of them.
@@ -46,10 +45,7 @@ constexpr std::int64_t kMaxSegmentExchangeRate = 166;
 constexpr Duration kBurstProbeInterval = 2ms;
 /// A link with more loss than this count allows for is not late before it is suspect.
 constexpr std::uint32_t kMaxLateProbeCount = 10;
-constexpr Duration kRemoteBusyDuration = 2s;
-constexpr Duration kVerificationTime = 1s;
 constexpr Duration kMaxBeaconTimeout = 14s;
-constexpr Duration kBeaconMargin = 1s;
 constexpr int kMaxMissedBeaconCount = 3;
 /// A total silence ends the adjacency, whatever the failure timeout. The rest of 12 s is for telling the
 /// neighbor.
@@ -61,18 +57,11 @@ constexpr Duration kMinFinalRetryTime = 2500ms;
 /// kMinRate.
 constexpr std::int64_t kBytesPerFinalRetry = 1000;
 constexpr Duration kMaxFinalRetryInterval = 400ms;
-/// A full queue with a longer congestion delay can deliver nothing for longer than kMaxTotalSilence.
-constexpr Duration kMaxUnexplainedDelay = 1s;
 /// While the neighbor hears this end, a new handshake replaces a closed session before this many retries.
 constexpr std::uint32_t kClosedSessionRetryCount = 3;
 /// The bytes of 1,000 full packets, which is the default queue length of Linux.
 constexpr std::int64_t kSharedQueueSize = 1'500'000;
-constexpr Duration kMinUnresponsiveTime = 200ms;
 constexpr std::uint32_t kMaxUnreceivedPacketCount = 3;
-/// How long one inbound frame postpones the failure, in addition to the congestion delay.
-constexpr Duration kInboundTrafficLifetime = 2s;
-/// Exceeds the longest interval between the probes that carry a traffic report.
-constexpr Duration kTrafficReportLifetime = kMaxCongestedProbeInterval + 1s;
 /// A queue is tolerated for this multiple of `max_stall_time_`: 57 s, or 1,200 full packets at 256 kbit/s.
 constexpr int kQueueTimeFactor = 6;
 /// Echo replies share the queue of acknowledgments. So many without one show that the daemon does not run.
@@ -93,8 +82,9 @@ void Liveness::record_reception(Instant now, const ChannelFields& fields) {
   unreceived_packet_count_ = 0;
   heard_at_ = now;
   if (fields.has_traffic_report && is_waiting()) {
-    outbound_queue_deadline_ =
-        std::min(now + kTrafficReportLifetime, waiting_since_ + kQueueTimeFactor * max_stall_time_);
+    // That exceeds the longest interval between the probes that carry a report.
+    outbound_queue_deadline_ = std::min(now + kMaxLinkRoundTrip + kMinIdleSilence,
+                                        waiting_since_ + kQueueTimeFactor * max_stall_time_);
   }
   if (fields.segments.empty())
     remote_budget_interval_ = fields.min_probe_interval > 0s
@@ -102,7 +92,7 @@ void Liveness::record_reception(Instant now, const ChannelFields& fields) {
                                   : kFastProbeInterval;
   if (fields.busy_interval == 0s) return;
   remote_interval_ = fields.busy_interval;
-  remote_busy_until_ = now + kRemoteBusyDuration;
+  remote_busy_until_ = now + kRemoteTrafficLifetime;
 }
 
 void Liveness::record_inbound_traffic(Instant now, TrafficKind kind) {
@@ -115,11 +105,11 @@ void Liveness::record_inbound_traffic(Instant now, TrafficKind kind) {
   const Instant limit = waiting_since_ + (is_daemon_running ? kQueueTimeFactor : 1) * max_stall_time_;
   inbound_queue_deadline_ =
       std::max(inbound_queue_deadline_,
-               std::min(now + kInboundTrafficLifetime + quality_.get_congestion_delay(), limit));
+               std::min(now + kRemoteTrafficLifetime + quality_.get_congestion_delay(), limit));
 }
 
 bool Liveness::is_unresponsive(Instant now) const {
-  return retry_count_ > 0 && now - waiting_since_ >= kMinUnresponsiveTime && !has_exited_ && !is_on_standby_;
+  return retry_count_ > 0 && now - waiting_since_ >= kLinkRetryInterval && !has_exited_ && !is_on_standby_;
 }
 
 void Liveness::record_beacon(Instant now, Duration interval) {
@@ -129,7 +119,7 @@ void Liveness::record_beacon(Instant now, Duration interval) {
     return;
   }
   beacon_at_ = now;
-  beacon_timeout_ = std::clamp(interval + kBeaconMargin, kIdleProbeInterval, kMaxBeaconTimeout);
+  beacon_timeout_ = std::clamp(interval + kMinIdleSilence, kIdleProbeInterval, kMaxBeaconTimeout);
 }
 
 bool Liveness::has_beacons(Instant now) const {
@@ -148,7 +138,7 @@ bool Liveness::start_verification(Instant now, bool is_suspected_elsewhere) {
   is_suspected_elsewhere_ = is_suspected_elsewhere || (is_suspected_elsewhere_ && now < verification_end_);
   if (is_suspected_elsewhere && is_late()) retry_at_ = std::min(retry_at_, now);
   if (now < verification_end_) return false;
-  verification_end_ = now + kVerificationTime;
+  verification_end_ = now + kMinIdleSilence;
   return true;
 }
 
@@ -226,8 +216,8 @@ bool Liveness::record_probe(Instant now) {
   const Duration backoff = timeout * (1U << std::min(retry_count_ / kRetriesPerDoubling, kMaxDoublingCount));
   const Duration limit =
       is_suspicion_near && !has_exited_
-          ? std::min(kUrgentRetryInterval + get_timeout_margin() / kRetriesPerTimeout, kMaxRetryInterval)
-          : std::min(get_failure_timeout() / kRetriesPerTimeout, kMaxRetryInterval);
+          ? std::min(kUrgentRetryInterval + get_timeout_margin() / kRetriesPerTimeout, kLinkRetryInterval)
+          : std::min(get_failure_timeout() / kRetriesPerTimeout, kLinkRetryInterval);
   // Frequent retries would continue for a whole round trip, and lengthen the queue that delays their answers.
   const Duration congestion_delay = retry_count_ <= kSpacedRetryCount ? quality_.get_congestion_delay() : 0s;
   const Duration congestion_interval =
@@ -272,9 +262,8 @@ void Liveness::record_kernel_answer(Instant now) {
   answered_retry_count_ = retry_count_;
   if (has_exited_ || kernel_answer_count_ < kMinStallAnswerCount) return;
   // The latest retry has probably arrived, and waits in the neighbor's socket.
-  const Duration interval =
-      std::min(probed_at_ - waiting_since_,
-               stub_role_ == StubRole::kNone ? kMaxStallRetryInterval : kMaxStubStallRetryInterval);
+  const Duration interval = std::min(probed_at_ - waiting_since_,
+                                     stub_role_ == StubRole::kNone ? kMaxStallRetryInterval : kMaxRetryPace);
   retry_at_ = std::max(retry_at_, std::min(probed_at_ + interval, waiting_since_ + get_failure_timeout()));
 }
 
@@ -323,8 +312,7 @@ Duration Liveness::get_link_interval() const {
     interval = std::min(interval, std::max(Duration(1s) * (count * (count + 1) / 2) / kMaxSegmentExchangeRate,
                                            capacity_interval_ * count));
   }
-  return std::clamp(kCongestedProbeFactor * quality_.get_congestion_delay(), interval,
-                    kMaxCongestedProbeInterval);
+  return std::clamp(kCongestedProbeFactor * quality_.get_congestion_delay(), interval, kMaxLinkRoundTrip);
 }
 
 Duration Liveness::get_busy_interval(Instant now) const {
@@ -350,7 +338,7 @@ Duration Liveness::get_min_probe_interval(Instant now) const {
 }
 
 Duration Liveness::get_total_silence(Instant now) const {
-  if (quality_.get_congestion_delay() > kMaxUnexplainedDelay && !is_loaded_) return {};
+  if (quality_.get_congestion_delay() > kSevereCongestionDelay && !is_loaded_) return {};
   return now - std::max(get_alive_time(), heard_at_);
 }
 

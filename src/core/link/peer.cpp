@@ -1,17 +1,15 @@
 #include "link/peer.hpp"
 
+#include "link/link_timers.hpp"
+
 namespace vento::link_detail {
 namespace {
 
 /// The lifetime of an attempt: beside a session, for a peer that was heard, and for a lost neighbor.
 constexpr Duration kReplacementLifetime = 500ms;
 constexpr Duration kAttemptLifetime = 20s;
-constexpr Duration kRedialLifetime = 15min;
-/// However often a peer sends hellos, the answers slow down to this interval.
-constexpr Duration kMaxChallengeDelay = 200ms;
 /// A peer that is heard for this long without answering a challenge is reported as one-way.
 constexpr Duration kOneWayTimeout = 3s;
-constexpr Duration kMaxHandshakeRoundTrip = 5s;
 /// Long enough for a restarted neighbor to find a defect again.
 constexpr Duration kDefectReportLifetime = 30s;
 constexpr std::uint32_t kReportedHelloCount = 3;
@@ -244,7 +242,7 @@ void Peer::start_attempt(Instant now, Duration lifetime) {
   }
   attempt_->expires_at = std::max(attempt_->expires_at, now + lifetime);
   const Duration min_interval = std::max(
-      interface_->adjust_interval(now, std::min((now - attempt_->started_at) / 2, kMaxChallengeDelay), {}),
+      interface_->adjust_interval(now, std::min((now - attempt_->started_at) / 2, kLinkRetryInterval), {}),
       context_.get_retry_interval(now));
   attempt_->challenge_at =
       std::min(attempt_->challenge_at, std::max(now, attempt_->challenged_at + min_interval));
@@ -264,7 +262,7 @@ void Peer::open_session(Instant now, Instant arrived_at, const HandshakeFields& 
   attempt_.reset();
   const Duration round_trip =
       std::clamp(Duration(static_cast<std::int32_t>(get_timestamp(arrived_at) - handshake.echoed_timestamp)),
-                 Duration::zero(), kMaxHandshakeRoundTrip);
+                 Duration::zero(), kMaxLinkRoundTrip);
   interface_->add_neighbor(round_trip,
                            std::max(context_.get_retry_interval(now), remote_pace_.get_interval(now)));
   const bool is_restarting =

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "link/link_timers.hpp"
 #include "link/link_types.hpp"
 
 namespace vento::link_detail {
@@ -33,7 +34,8 @@ inline bool is_similar_rate(std::int64_t first, std::int64_t second) {
 class RateFilter {
  public:
   /// `sample` is in bytes per second, and positive. It replaces the rate until two consecutive samples are
-  /// similar. After that the rate moves slowly towards each, or jumps if all are far off for kStepTime.
+  /// similar. After that the rate moves slowly towards each, or jumps if all are far off for
+  /// kRateSampleInterval.
   void record_sample(Instant now, std::int64_t sample) {
     sample = std::min(sample, kMaxCostRate);
     is_settled_ = is_similar_rate(sample, rate_);
@@ -42,7 +44,8 @@ class RateFilter {
     } else if (extend_outlier_run(now, sample)) {
       rate_ = std::exchange(outliers_, {}).nearest_sample;
     } else {
-      const std::int64_t step = rate_ * std::min(now - sampled_at_, kStepTime) / (6 * kStepTime) + 1;
+      const std::int64_t step =
+          rate_ * std::min(now - sampled_at_, kRateSampleInterval) / (6 * kRateSampleInterval) + 1;
       rate_ = std::clamp(sample, rate_ * rate_ / (rate_ + step), rate_ + step);
     }
     is_confirmed_ |= is_settled_;
@@ -55,8 +58,6 @@ class RateFilter {
   [[nodiscard]] bool is_settled() const { return is_settled_; }
 
  private:
-  static constexpr Duration kStepTime = 10s;
-
   /// Consecutive samples that are all above twice the rate, or all below half of it.
   struct OutlierRun {
     Instant start_time;
@@ -73,7 +74,7 @@ class RateFilter {
       outliers_ = {now, sample};
     if (!is_outlier) return false;
     nearest = sample > rate_ ? std::min(nearest, sample) : std::max(nearest, sample);
-    return ++outliers_.sample_count >= kMinSampleCount && now >= outliers_.start_time + kStepTime;
+    return ++outliers_.sample_count >= kMinSampleCount && now >= outliers_.start_time + kRateSampleInterval;
   }
 
   OutlierRun outliers_;

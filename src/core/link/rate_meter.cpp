@@ -1,15 +1,14 @@
 #include "link/rate_meter.hpp"
 
+#include "link/link_timers.hpp"
+
 namespace vento::link_detail {
 namespace {
 
-/// A link with a long round trip may be a slow bridge, whose first seconds belong to the merge.
-constexpr Duration kLongLinkDelay = 5s;
 constexpr Duration kConfirmationInterval = 1s;
-constexpr Duration kBusyTrialInterval = 10s;
 /// An idle link is measured after this many probes, which take 15 min.
 constexpr int kIdleProbeCount = 273;
-/// A padded packet per kBusyTrialInterval takes 0.2% of this rate.
+/// A padded packet per kRateSampleInterval takes 0.2% of this rate.
 constexpr std::int64_t kMinBusyRate = 2 * kDefaultCapacity;
 
 /// The load of the interface must be below this fraction of a result that lowers a rate above kReferenceRate.
@@ -59,10 +58,10 @@ Instant RateMeter::get_deadline(Duration min_round_trip, const ProbePolicy& poli
                                 bool is_stub_link) const {
   const Instant busy_until = policy.busy_until;
   const bool is_short = min_round_trip < kMaxRadioRoundTrip;
-  const Instant busy_deadline = result_time_ + kBusyTrialInterval * share_count;
-  Instant deadline = result_time_ + (is_short ? kConfirmationInterval : kLongLinkDelay);
+  const Instant busy_deadline = result_time_ + kRateSampleInterval * share_count;
+  Instant deadline = result_time_ + (is_short ? kConfirmationInterval : kSlowLinkMeasurementDelay);
   if (get_rate() == 0) {
-    deadline = start_time_ + (is_short ? 0s : kLongLinkDelay);
+    deadline = start_time_ + (is_short ? 0s : kSlowLinkMeasurementDelay);
   } else if (is_confirmed_) {
     const bool is_busy = !is_stub_link && busy_deadline < busy_until && get_rate() >= kMinBusyRate;
     const bool is_unsettled = get_rate() == kReferenceRate && !fast_rate_.is_settled();

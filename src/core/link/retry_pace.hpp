@@ -6,10 +6,10 @@
 #include <algorithm>
 
 #include "base/types.hpp"
+#include "link/link_timers.hpp"
 
 namespace vento::link_detail {
 
-inline constexpr Duration kMaxRetryPace = 2s;
 /// An interval ends after this multiple of itself.
 inline constexpr int kPaceDecayFactor = 2;
 
@@ -20,16 +20,14 @@ class LoadMeter {
   void record_link_start(Instant now) { set_interval(now, get_exact_interval(now) + 1ms); }
   /// A packet or a timer has waited for `delay`.
   void record_delay(Instant now, Duration delay) {
-    if (2 * delay >= kMinInterval) set_interval(now, std::max(get_exact_interval(now), 2 * delay));
+    if (2 * delay >= kMinProcessDelay) set_interval(now, std::max(get_exact_interval(now), 2 * delay));
   }
   /// Returns 0 without a backlog.
   [[nodiscard]] Duration get_interval(Instant now) const {
-    return now + kPaceDecayFactor * kMinInterval <= idle_at_ ? get_exact_interval(now) : 0s;
+    return now + kPaceDecayFactor * kMinProcessDelay <= idle_at_ ? get_exact_interval(now) : 0s;
   }
 
  private:
-  static constexpr Duration kMinInterval = 100ms;
-
   [[nodiscard]] Duration get_exact_interval(Instant now) const {
     return (std::max(idle_at_, now) - now) / kPaceDecayFactor;
   }
@@ -51,7 +49,7 @@ class RemotePace {
   }
   /// Returns the latest interval, which a late hub may not renew for several rounds.
   [[nodiscard]] Duration get_advertised_interval(Instant now) const {
-    return now < heard_at_ + kLifetime ? interval_ : 0s;
+    return now < heard_at_ + kDelayMemory ? interval_ : 0s;
   }
   /// For a session, in which the hub may be silent because it is idle. Returns 0 once its backlog should be
   /// over.
@@ -66,8 +64,6 @@ class RemotePace {
   }
 
  private:
-  static constexpr Duration kLifetime = 15s;
-
   Instant heard_at_{};
   Duration interval_{};
 };

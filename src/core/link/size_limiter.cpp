@@ -1,5 +1,7 @@
 #include "link/size_limiter.hpp"
 
+#include "link/link_timers.hpp"
+
 namespace vento::link_detail {
 namespace {
 
@@ -13,8 +15,6 @@ constexpr Duration kShortQueueLimitDuration = 2s;
 /// Above this delay the queue is probably full, so fewer losses suffice.
 constexpr Duration kLongCongestionDelay = 3s;
 constexpr std::uint32_t kMinLongQueueLossCount = 2;
-/// Above both values one loss suffices, since each further one takes a round trip to show.
-constexpr Duration kSevereCongestionDelay = 1s;
 constexpr float kSevereRoundTripLoss = 0.5F;
 /// The limit lasts for this multiple of the congestion delay.
 constexpr int kLimitDurationFactor = 8;

@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "link/link_timers.hpp"
+
 namespace vento::link_detail {
 namespace {
 
@@ -9,13 +11,10 @@ constexpr std::uint32_t kMinProbeCount = 3;
 constexpr std::uint32_t kMaxProbeCount = 64;
 constexpr float kExchangesPerHour = 36'000;
 constexpr float kUnmeasuredRoundTripLoss = 0.2F;
-/// Without traffic, a burst of messages or a busy host explains a shorter silence better than a failure.
-constexpr Duration kMinIdleSilence = 1s;
 /// One long stall must not slow the detection for minutes. A longer queue raises the retry timeout instead.
 constexpr Duration kMaxPeakRoundTrip = 600ms;
 /// One burst of messages multiplies the round trip of a slow link.
 constexpr int kSlowRoundTripCount = 4;
-constexpr Duration kPeakHalfLife = 15s;
 /// A longer silence outlasts every threshold, so it was an outage, and the next must be found as quickly.
 constexpr Duration kMaxStallSilence = kMaxPeakRoundTrip * 3 / 2;
 /// A single packet may be lost at random during a stall.
@@ -44,7 +43,7 @@ void PeakDuration::record_sample(Instant now, Duration sample) {
 }
 
 Duration PeakDuration::get_peak(Instant now) const {
-  return Duration(peak_.count() >> std::min<std::int64_t>((now - measured_at_) / kPeakHalfLife, 32));
+  return Duration(peak_.count() >> std::min<std::int64_t>((now - measured_at_) / kDelayMemory, 32));
 }
 
 float Suspicion::get_assumed_loss() const {

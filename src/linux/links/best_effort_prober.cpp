@@ -5,6 +5,8 @@
 
 #include <bit>
 
+#include "link/link_timers.hpp"
+
 namespace vento {
 namespace {
 
@@ -19,8 +21,6 @@ constexpr Duration kStubEchoInterval = 20s;
 constexpr Duration kRemoteEchoTimeout = kIdleEchoInterval + 1500ms;
 /// Between the requests to one neighbor of a busy shared interface, if its pacing rate allows that.
 constexpr Duration kMaxBusyNeighborEchoInterval = 6s;
-constexpr Duration kEchoRetryInterval = 200ms;
-constexpr Duration kEchoPollInterval = 1s;
 /// The bytes of a request and its reply.
 constexpr int kEchoExchangeSize = 124;
 /// First requests, and retries, are at least these multiples of compute_exchange_time apart. One link may use
@@ -105,7 +105,7 @@ void BestEffortProber::poll(Instant now) {
   for (const NeighborStatus& neighbor : neighbors)
     poll_link(now, neighbor, get_link(neighbor), segments.at(neighbor.info.interface_index));
   poll_interfaces(now, neighbors, segments);
-  poll_at_ = now + (is_awaiting_reply_ ? kEchoRetryInterval : kEchoPollInterval);
+  poll_at_ = now + (is_awaiting_reply_ ? kLinkRetryInterval : kProberPollInterval);
 }
 
 void BestEffortProber::update_neighbor(const NeighborStatus& neighbor) {

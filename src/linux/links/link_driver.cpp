@@ -5,6 +5,7 @@
 
 #include <bit>
 
+#include "link/link_timers.hpp"
 #include "os/clock.hpp"
 
 namespace vento {
@@ -14,11 +15,8 @@ constexpr Duration kSampleInterval = 1500ms;
 /// A sample takes about 15,000 instructions for each interface. The limit is below the 5 s for which traffic
 /// makes a link busy.
 constexpr Duration kSampleIntervalPerInterface = 10ms;
-constexpr Duration kMaxSampleInterval = 4s;
 /// A flood must not starve the timers and the other descriptors.
 constexpr std::size_t kMaxPacketsPerDispatch = 2048;
-/// The neighbors repeat their packets sooner than a slow daemon reads a longer backlog of a flood.
-constexpr Duration kMaxFloodBacklog = 100ms;
 /// A packet can leave between the readings of two counters.
 constexpr std::int64_t kMinUnsentPacketCount = 3;
 /// Holds about a thousand echo requests.
@@ -133,7 +131,7 @@ void LinkDriver::receive_packet(Datagram packet, std::function<void()>& update_i
                                     is_useful))
     return;
   apply_sampling_ratios();
-  if (now - packet.arrival_time > kMaxFloodBacklog) socket_.discard_received_packets();
+  if (now - packet.arrival_time > kMinProcessDelay) socket_.discard_received_packets();
 }
 
 void LinkDriver::apply_sampling_ratios() {
@@ -224,7 +222,7 @@ void LinkDriver::poll(Instant now, Instant event_time) {
   if (now < get_next_deadline()) return;
   sample_at_ = now + std::clamp(kSampleIntervalPerInterface * static_cast<int>(active_interfaces_.size()) +
                                     2 * link_layer_.get_retry_pace(now),
-                                kSampleInterval, kMaxSampleInterval);
+                                kSampleInterval, kTrafficDetectionTime);
   if (flood_limiter_.poll(std::min(event_time, unread_since_))) apply_sampling_ratios();
   report_echo_replies();
   try {

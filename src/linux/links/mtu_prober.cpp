@@ -7,18 +7,15 @@
 
 #include <algorithm>
 
+#include "link/link_timers.hpp"
 #include "os/clock.hpp"
 
 namespace vento {
 namespace {
 
-/// How often the status of a link is read while no probe is due.
-constexpr Duration kCheckInterval = 1s;
 constexpr Duration kStubCheckInterval = 5s;
 /// A merge or join across a new link has the capacity first.
 constexpr Duration kFirstProbeDelay = 1500ms;
-/// For a link that may be slow. LinkDriver needs two samples, 3 s, to detect user traffic on a new interface.
-constexpr Duration kSlowFirstProbeDelay = 5s;
 /// A link with user traffic is probed again after this multiple of the probe's delay, within the limits.
 constexpr int kRoundTripsPerProbe = 1000;
 constexpr Duration kMinProbeInterval = 5s;
@@ -27,17 +24,11 @@ constexpr Duration kMinStubProbeInterval = 30s;
 constexpr Duration kMaxProbeInterval = 10min;
 /// Repeated searches take at most this fraction of the pacing rate.
 constexpr int kSearchBudgetDivisor = 10;
-/// A channel that always uses up its budget must not prevent a search.
-constexpr Duration kMaxBudgetWait = 5s;
 /// A search that takes longer limits the routes to its lower bound meanwhile.
 constexpr Duration kMaxUnappliedSearchTime = 3s;
-/// As long as the link layer challenges a lost neighbor.
-constexpr Duration kLostNeighborMtuLifetime = 15min;
 /// On a saturated link beyond the next two limits, a probe displaces user packets from the queue.
 constexpr Duration kSaturatedFirstProbeDelay = 1min;
-constexpr Duration kSlowRoundTripTime = 60ms;
 constexpr std::uint32_t kSlowPacingRateKbit = 256 / 5;
-constexpr Duration kMinReplyTimeout = 100ms;
 /// An attempt ends this long after its first reply.
 constexpr Duration kReorderingTime = 20ms;
 constexpr std::uint32_t kMaxProbeSize = 65535;
@@ -78,8 +69,7 @@ void MtuProber::update_neighbor(Instant now, const NeighborStatus& neighbor) {
 }
 
 void MtuProber::remove_neighbor(Instant now, const PeerAddress& peer) {
-  if (kernel_.get_route_table().get_next_hop_mtu(peer) != 0)
-    expiry_times_[peer] = now + kLostNeighborMtuLifetime;
+  if (kernel_.get_route_table().get_next_hop_mtu(peer) != 0) expiry_times_[peer] = now + kRedialLifetime;
   if (attempt_ && attempt_->peer == peer) stop_attempt();
 }
 
@@ -126,7 +116,7 @@ Instant MtuProber::compute_due_time(const NeighborStatus& neighbor, const Link& 
   const auto neighbor_count = static_cast<int>(segment.neighbors.size());
   // The idle traffic of a shared segment must not grow with the number of pairs.
   if (!neighbor.is_busy && !neighbor.info.is_suspect && (link.search || neighbor_count > 1)) return kNever;
-  const bool has_long_round_trip = neighbor.info.round_trip_time > kSlowRoundTripTime;
+  const bool has_long_round_trip = neighbor.info.round_trip_time > kMaxFastRoundTrip;
   const bool is_slow = has_long_round_trip && neighbor.pacing_rate_kbit <= kSlowPacingRateKbit;
   if (neighbor.is_saturated && is_slow)
     return link.probed_at + (link.search ? kMaxProbeInterval : kSaturatedFirstProbeDelay);
@@ -135,7 +125,7 @@ Instant MtuProber::compute_due_time(const NeighborStatus& neighbor, const Link& 
   const Duration repetition_interval = std::clamp(
       std::max(kRoundTripsPerProbe * probe_delay, kSearchBudgetDivisor * link.search_pacing_time),
       neighbor.stub_role == StubRole::kNone ? kMinProbeInterval : kMinStubProbeInterval, kMaxProbeInterval);
-  const Duration first_delay = has_long_round_trip ? kSlowFirstProbeDelay : kFirstProbeDelay;
+  const Duration first_delay = has_long_round_trip ? kSlowLinkMeasurementDelay : kFirstProbeDelay;
   const Duration spacing =
       (neighbor_count - 1) * compute_transmission_time(link.interface_mtu, neighbor.pacing_rate_kbit);
   return std::max(link.probed_at + (link.search ? repetition_interval : first_delay),
@@ -153,19 +143,21 @@ void MtuProber::poll_segment(Instant now, Segment& segment) {
     if (auto neighbor = is_candidate ? link_layer_.find_neighbor_status(peer) : std::nullopt) {
       refresh_link(now, *neighbor, link, segment);
       const Instant due_time = compute_due_time(*neighbor, link, segment);
-      if (now >= due_time && (neighbor->has_spare_budget || now >= due_time + kMaxBudgetWait)) {
+      // A channel that always uses up its budget must not prevent a search.
+      if (now >= due_time && (neighbor->has_spare_budget || now >= due_time + kMinProbeInterval)) {
         next_neighbor = std::move(neighbor);
         oldest_probe_time = link.probed_at;
       } else if (link.is_searching()) {
-        link.check_at = now < due_time ? std::min(due_time, now + kCheckInterval) : now + kMinReplyTimeout;
+        link.check_at =
+            now < due_time ? std::min(due_time, now + kProberPollInterval) : now + kMinEchoTimeout;
       } else {
         // Whole seconds let all links share a wakeup.
         const bool is_stub = neighbor->stub_role != StubRole::kNone;
         const Instant time = std::clamp(due_time, now, is_stub ? now + kStubCheckInterval : now);
-        link.check_at = std::chrono::floor<std::chrono::seconds>(time) + kCheckInterval;
+        link.check_at = std::chrono::floor<std::chrono::seconds>(time) + kProberPollInterval;
       }
     } else if (is_candidate) {
-      link.check_at = now + kCheckInterval;
+      link.check_at = now + kProberPollInterval;
     }
     deadline = std::min(deadline, link.check_at);
   }
@@ -182,14 +174,14 @@ void MtuProber::start_attempt(Instant now, const NeighborStatus& neighbor) {
   link.probed_at = now;
   if (!link.search || !link.search->is_running()) {
     // A search without a large reply keeps the previous value, or a brief fault would delay the next one.
-    if (!link.search) link.probe_round_trip_time = kMinReplyTimeout;
+    if (!link.search) link.probe_round_trip_time = kMinEchoTimeout;
     link.search.emplace(link.interface_mtu);
     link.search_started_at = now;
     link.search_pacing_time = {};
   }
   const std::uint32_t size = link.search->get_probe_size();
   const bool has_queue = neighbor.has_queue || neighbor.is_saturated;
-  const Duration timeout = kMinReplyTimeout + 2 * neighbor.info.round_trip_time +
+  const Duration timeout = kMinEchoTimeout + 2 * neighbor.info.round_trip_time +
                            compute_transmission_time(size, neighbor.pacing_rate_kbit) +
                            (has_queue ? link_layer_.get_retransmission_timeout(neighbor.id) : 0s);
   attempt_ = {peer, neighbor, size, now + timeout, randombytes_random()};

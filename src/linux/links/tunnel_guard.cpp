@@ -5,13 +5,13 @@
 #include <netinet/ip6.h>
 #include <sodium.h>
 
+#include "link/link_timers.hpp"
+
 namespace vento {
 namespace {
 
-constexpr Duration kGuardPollInterval = 1s;
 /// No tunnel takes longer to encapsulate or decapsulate a packet.
 constexpr Duration kMaxTunnelDelay = 3s;
-constexpr Duration kMinRequestInterval = 100ms;
 /// For the handshake of an admitted peer, and between the hellos of any other.
 constexpr Duration kPeerLifetime = 30s;
 constexpr std::size_t kMaxGuardedPeerCount = 4096;
@@ -90,7 +90,7 @@ bool TunnelGuard::sample_meter(Instant now) {
 void TunnelGuard::poll(Instant now) {
   update_interfaces(now);
   if (now < next_poll_) return;
-  next_poll_ = indexes_.empty() ? kNever : now + kGuardPollInterval;
+  next_poll_ = indexes_.empty() ? kNever : now + kProberPollInterval;
   const bool has_meter = !indexes_.empty() && sample_meter(now);
   observe_neighbors(now, kPeerLifetime);
   bool is_probing = false;
@@ -149,7 +149,7 @@ void TunnelGuard::start_attempt(Instant now, const PeerAddress& address, Peer& p
 }
 
 void TunnelGuard::send_request(Instant now, const PeerAddress& address, Peer& peer) {
-  peer.due_time = now + std::max(kMinRequestInterval, (now - peer.start_time) / 2);
+  peer.due_time = now + std::max(kMinEchoTimeout, (now - peer.start_time) / 2);
   icmp6_hdr header{.icmp6_type = ICMP6_ECHO_REQUEST};
   header.icmp6_data32[0] = peer.token;
   // A tunnel cannot compress random bytes.
