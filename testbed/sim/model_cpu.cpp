@@ -16,7 +16,7 @@ struct QueueLimits {
 
 /// In the order of InputQueue.
 constexpr std::array<QueueLimits, 5> kQueueLimits{
-    {{SIZE_MAX, SIZE_MAX}, {4096, 2048}, {2048, 64}, {4096, 64}, {2048, 64}}};
+    {{SIZE_MAX, SIZE_MAX}, {4096, 256}, {2048, 64}, {4096, 64}, {2048, 64}}};
 
 }  // namespace
 

@@ -15,8 +15,9 @@ constexpr Duration kSampleInterval = 1500ms;
 /// A sample takes about 15,000 instructions for each interface. The limit is below the 5 s for which traffic
 /// makes a link busy.
 constexpr Duration kSampleIntervalPerInterface = 10ms;
-/// A flood must not starve the timers and the other descriptors.
-constexpr std::size_t kMaxPacketsPerDispatch = 2048;
+/// A flood must not starve the timers and the other descriptors, or delay the packets that would end it.
+constexpr std::size_t kMaxPacketsPerDispatch = 256;
+constexpr std::size_t kMaxEchoRequestsPerPoll = 2048;
 /// A packet can leave between the readings of two counters.
 constexpr std::int64_t kMinUnsentPacketCount = 3;
 /// Holds about a thousand echo requests.
@@ -177,7 +178,7 @@ void LinkDriver::probe_firewall() {
 }
 
 void LinkDriver::report_echo_replies() {
-  for (std::size_t count = 0; count < kMaxPacketsPerDispatch; ++count) {
+  for (std::size_t count = 0; count < kMaxEchoRequestsPerPoll; ++count) {
     std::array<std::uint8_t, sizeof(icmp6_hdr) + 1> buffer{};
     const std::optional<Datagram> request = receive_datagram(echo_socket_, buffer);
     if (!request) return;
