@@ -190,7 +190,8 @@ void Host::start_daemon() {
   const auto seed = std::bit_cast<Random::Seed>(
       std::array{random_.draw_id(), random_.draw_id(), random_.draw_id(), random_.draw_id()});
   cpu_.add_work(Activity::kCompute, kStartCost);
-  const Instant start_time = clock_.to_local(cpu_.get_idle_time());
+  link_socket_time_ = cpu_.get_idle_time();
+  const Instant start_time = clock_.to_local(link_socket_time_);
   cpu_.add_work(Activity::kCompute, kFirewallSetupCost);
   call_core([&] {
     node_ = std::make_unique<Node>(start_time, std::move(config), seed);
@@ -252,7 +253,7 @@ void Host::exit_daemon() {
 }
 
 void Host::handle_packet(ReceivedPacket packet) {
-  if (is_input_dropped(packet.interface_index)) return;
+  if (is_input_dropped(packet.interface_index) || scheduler_.get_time() < link_socket_time_) return;
   if (is_executing()) {
     const std::size_t byte_count = packet.payload.size();
     deliver_packet(InputQueue::kLinkSocket, byte_count, [this, packet = std::move(packet)] {

@@ -160,6 +160,8 @@ class Host final : public NetworkListener {
   std::size_t reported_busy_count_ = 0;
   std::size_t daemon_interface_count_;
   Duration next_prober_time_{};
+  /// When the starting daemon has opened its link socket.
+  Duration link_socket_time_{};
   Duration station_report_interval_{};
   std::vector<std::pair<OperationKind, ModelDisk>> operations_after_exit_;
 
