@@ -82,7 +82,7 @@ TEST_P(Hub, StarvedHubReturnsWithoutRenumberingItsLeaves) {
   RunInput input = build_hubs(1, GetParam(), 60);
   input.settings.group_sizes = kDefaultGroupSizes;
   input.settings.has_unlimited_cold_start = true;
-  input.scenario.nodes[0].cpu_mips = 10;
+  input.scenario.nodes[0].cpu_mips = 13;
   input.scenario.events = {{1s, {OperationKind::kPowerOff, {0}}}, {11s, {OperationKind::kStart, {0}}}};
   input.scenario.duration = 45s;
   auto [report, counts] = count_events(input, 1s);
