@@ -181,8 +181,8 @@ void PermitTable::copy_permits(const Prefix& active, const Prefix& announced) {
     entry.is_copy = true;
     if (!original->second.is_exempt) entry.next_request_time = context_.now + kOfferLifetime;
     for (const User& user : original->second.users) {
-      // An unanswered renewal can have the highest rank, above which its user could give none.
-      if (user.is_retained || user.rank >= kRankLimit - 1 || find_record(entry.users, *user.peer) != nullptr)
+      // The rank of an unanswered renewal can be near kRankLimit, which leaves no ranks for further users.
+      if (user.is_retained || user.rank > kRankLimit / 2 || find_record(entry.users, *user.peer) != nullptr)
         continue;
       user.peer->permits[prefix] = add_record(entry.users, *user.peer).rank = user.rank;
       request_transmission(*user.peer, false);

@@ -663,7 +663,8 @@ TEST_F(PermitTableTest, AnUnansweredRenewalIsNotCopiedAsAPermit) {
   deliver_batches();
   announced_move = {original.get_ancestor(1), Prefix::from_ipv6(kLocator)->get_ancestor(1)};
   install_path(kLocator, {0, 1, 2});
-  EXPECT_EQ(std::ranges::count(nodes[0].table->list_hops(), kRankLimit - 1, &PermittedHop::rank), 0);
+  for (const PermittedHop& hop : nodes[0].table->list_hops())
+    EXPECT_TRUE(hop.rank < kRankLimit / 2 || hop.rank == kInfiniteRank) << hop.rank;
 }
 
 TEST_F(PermitTableTest, ACopyIsRequestedIfTheNextHopGivesNone) {
