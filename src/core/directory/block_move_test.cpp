@@ -55,15 +55,15 @@ TEST_F(BlockMoveTest, RoutesChangeOnlyWithTheTranslationWhichHoldsTheDrain) {
   const LocatorRecord& record = node.endpoint.signer.get_record();
   node.notifier.handle_acknowledgment({outsider.id, record.incarnation, record.sequence});
   EXPECT_TRUE(node.poll(1s).routes.empty());
-  EXPECT_LE(node.notifier.get_drain_hold_end(), node.context.now);
+  EXPECT_LE(node.notifier.get_drain_extension_end(), node.context.now);
   node.notifier.start_translation();
   const DirectoryOutput output = node.poll();
   EXPECT_EQ(output.routes.size(), 1U);
   EXPECT_EQ(output.routes.at(get_stable_prefix(member.id)), make_block_locator(2, 2));
   EXPECT_EQ(output.moved_ids, std::vector{member.id});
-  EXPECT_GT(node.notifier.get_drain_hold_end(), node.context.now);
+  EXPECT_GT(node.notifier.get_drain_extension_end(), node.context.now);
   node.poll();
-  EXPECT_LE(node.notifier.get_drain_hold_end(), node.context.now);
+  EXPECT_LE(node.notifier.get_drain_extension_end(), node.context.now);
 }
 
 TEST_F(BlockMoveTest, MemberThatSendsAnUpdateGetsOne) {

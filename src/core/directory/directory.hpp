@@ -1,5 +1,5 @@
 // The stable address layer of one node. It does no I/O, and it only reads the state of the layers below,
-// apart from get_drain_hold_end. This class connects its state machines to each other and to the host.
+// apart from get_drain_extension_end. This class connects its state machines to each other and to the host.
 #pragma once
 
 #include "directory/clone_detector.hpp"
@@ -61,7 +61,7 @@ class Directory {
   /// Call after the last pass.
   DirectoryOutput poll();
   [[nodiscard]] Instant get_next_deadline() const;
-  [[nodiscard]] Instant get_drain_hold_end() const { return move_notifier_.get_drain_hold_end(); }
+  [[nodiscard]] Instant get_drain_extension_end() const { return move_notifier_.get_drain_extension_end(); }
 
   [[nodiscard]] StableId get_id() const { return endpoint_.signer.get_id(); }
   /// Returns false if the locator in the signer's record has expired, and may thus have another holder.

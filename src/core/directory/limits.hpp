@@ -112,23 +112,24 @@ inline constexpr Duration kMaxRelayedCopyDelay = 100ms;
 inline constexpr Duration kUpdateRetryInterval = 100ms;
 inline constexpr Duration kMaxUpdateRetryInterval = 5s;
 /// Once an acknowledgment is overdue, updates follow within this fraction of the limit on the first timeout,
-/// so that one crosses a lossy path while the old locator is held.
+/// so that one crosses a lossy path while the old locator remains.
 inline constexpr int kUpdateBurstDivisor = 5;
 /// A correspondent is looked up after this many unacknowledged updates, or after this time.
 inline constexpr int kUpdateCountBeforeLookup = 4;
 inline constexpr Duration kUpdateLookupDelay = 4s;
 /// An unacknowledged update postpones the drain of an old locator for this long after its first transmission.
 /// A joiner may wait for the slot, except after a change of network.
-inline constexpr Duration kMaxDrainHold = 8s;
-inline constexpr Duration kMaxMergeDrainHold = 12s;
+inline constexpr Duration kMaxDrainExtension = 8s;
+inline constexpr Duration kMaxMergeDrainExtension = 12s;
 /// The same for a correspondent that was silent before the move, or that has neither a route nor a recent
 /// query.
-inline constexpr Duration kMinDrainHold = 1500ms;
+inline constexpr Duration kMinDrainExtension = 1500ms;
 /// A query shows for this long that its sender runs, even if a lossy path makes lookups of it fail.
 inline constexpr Duration kRequesterActivityPeriod = 10s;
-/// The hold also lasts for this many transmissions, which the window or a stall may delay, up to the total.
-inline constexpr int kMinHeldUpdateCount = 8;
-inline constexpr Duration kMaxTotalDrainHold = 25s;
+/// The extension also lasts for this many transmissions, which the window or a stall may delay, up to the
+/// total.
+inline constexpr int kMinExtensionUpdateCount = 8;
+inline constexpr Duration kMaxTotalDrainExtension = 25s;
 /// At most a window of updates is in flight. It grows with each acknowledgment that queues have delayed by
 /// less than the limit, and otherwise shrinks.
 inline constexpr std::size_t kMinUpdateWindow = 4;

@@ -11,9 +11,10 @@ constexpr Duration kBatchInterval = 5ms;
 
 void MoveNotifier::start_updates(bool has_changed_network, std::uint32_t mover_count,
                                  const std::optional<BlockMove>& block_move) {
-  // One repetition leaves within kMinDrainHold. After a change of network, the old locator drains for longer.
+  // One repetition leaves within kMinDrainExtension. After a change of network, the old locator drains for
+  // longer.
   max_first_timeout_ = has_changed_network ? 2 * kMaxOrdinaryRoundTrip : kMaxOrdinaryRoundTrip;
-  max_hold_ = has_changed_network ? kMaxMergeDrainHold : kMaxDrainHold;
+  max_extension_ = has_changed_network ? kMaxMergeDrainExtension : kMaxDrainExtension;
   move_uptime_ = endpoint_.signer.get_uptime(context_.now);
   const Updates unacknowledged = std::exchange(pending_, {});
   send_times_.clear();
@@ -36,7 +37,7 @@ void MoveNotifier::start_updates(bool has_changed_network, std::uint32_t mover_c
   pacer_ = {context_.now, mover_count, std::ssize(pending_)};
   expiry_ = kNever;
   window_size_ = kInitialUpdateWindow;
-  update_drain_hold();
+  update_drain_extension();
 }
 
 void MoveNotifier::start_translation() {
@@ -45,7 +46,7 @@ void MoveNotifier::start_translation() {
   next_translation_ = context_.now;
 }
 
-// The host installs the routes of a batch before the next poll, so an empty batch ends the hold.
+// The host installs the routes of a batch before the next poll, so an empty batch ends the extension.
 void MoveNotifier::translate_batch() {
   if (untranslated_ids_.empty()) {
     block_move_.reset();
@@ -101,7 +102,7 @@ void MoveNotifier::handle_acknowledgment(const UpdateAcknowledgment& acknowledgm
   window_size_ =
       update.start_time >= earliest_start ? window_size_ + 1 : std::max(window_size_ - 1, kMinUpdateWindow);
   next_batch_ = std::min(next_batch_, context_.now + kBatchInterval);
-  if (pending_.empty()) update_drain_hold();
+  if (pending_.empty()) update_drain_extension();
 }
 
 void MoveNotifier::observe_locator_deadline(Instant deadline) {
@@ -112,33 +113,33 @@ void MoveNotifier::observe_locator_deadline(Instant deadline) {
   next_batch_ = context_.now;
 }
 
-Instant MoveNotifier::get_hold_end(StableId id, const PendingUpdate& update) const {
+Instant MoveNotifier::get_extension_end(StableId id, const PendingUpdate& update) const {
   const Instant move_time = context_.start_time + move_uptime_;
   // A requester that has lost its own locator still reaches this one, and is about to show another.
   if (!update.is_responsive || !(resolver_.is_routed(id) || resolver_.is_requesting(id)))
-    return move_time + kMinDrainHold;
-  const Instant limit = move_time + kMaxTotalDrainHold;
-  if (update.sent_count < kMinHeldUpdateCount) return limit;
+    return move_time + kMinDrainExtension;
+  const Instant limit = move_time + kMaxTotalDrainExtension;
+  if (update.sent_count < kMinExtensionUpdateCount) return limit;
   // A correspondent that keeps querying is alive, and only behind a lossy path.
-  return std::min(std::max(update.start_time, resolver_.get_answer_time(id)) + max_hold_, limit);
+  return std::min(std::max(update.start_time, resolver_.get_answer_time(id)) + max_extension_, limit);
 }
 
-void MoveNotifier::update_drain_hold() {
-  const Instant previous_end = std::exchange(drain_hold_end_, {});
-  const Instant limit = context_.start_time + move_uptime_ + kMaxTotalDrainHold;
-  // Usually the first update already holds the drain until the limit.
+void MoveNotifier::update_drain_extension() {
+  const Instant previous_end = std::exchange(drain_extension_end_, {});
+  const Instant limit = context_.start_time + move_uptime_ + kMaxTotalDrainExtension;
+  // Usually the first update already extends the drain until the limit.
   for (auto entry = pending_.begin();
-       entry != pending_.end() && context_.now < limit && drain_hold_end_ < limit;) {
+       entry != pending_.end() && context_.now < limit && drain_extension_end_ < limit;) {
     auto& [id, update] = *entry;
     if (!resolver_.find_locator(id)) {
       entry = erase_update(entry);
       continue;
     }
     update.is_responsive |= resolver_.is_responsive(id);
-    drain_hold_end_ = std::max(drain_hold_end_, get_hold_end(id, update));
+    drain_extension_end_ = std::max(drain_extension_end_, get_extension_end(id, update));
     ++entry;
   }
-  if (previous_end > std::max(drain_hold_end_, context_.now)) context_.request_pass();
+  if (previous_end > std::max(drain_extension_end_, context_.now)) context_.request_pass();
 }
 
 void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingUpdate& update) {
@@ -160,9 +161,9 @@ void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingU
   update.start_time = std::min(update.start_time, context_.now);
   update.last_send_time = context_.now;
   const Duration timeout = resolver_.get_retry_timeout(id);
-  const bool is_holding = context_.now < get_hold_end(id, update);
+  const bool is_extending = context_.now < get_extension_end(id, update);
   const bool is_correspondent_waiting = resolver_.is_responsive(id) && resolver_.is_routed(id) &&
-                                        context_.now < update.start_time + kMaxTotalDrainHold;
+                                        context_.now < update.start_time + kMaxTotalDrainExtension;
   // An update to a silent correspondent does not block the others for the whole flight time.
   const bool expects_reply = update.is_responsive && resolver_.is_routed(id);
   if (expects_reply) pacer_.record_transmission(context_.now);
@@ -171,14 +172,14 @@ void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingU
   update.send_time = context_.now + std::max(timeout, update.backoff.take_interval());
   if (++update.sent_count == 1) {
     update.send_time = std::min(update.send_time, context_.now + max_first_timeout_);
-  } else if (is_holding || is_correspondent_waiting || context_.now < update.relocation_end) {
-    // A long estimate of the round trip may be due to a loss, so it applies to a part of the hold only.
+  } else if (is_extending || is_correspondent_waiting || context_.now < update.relocation_end) {
+    // A long estimate of the round trip may be due to a loss, so it applies to a part of the extension only.
     const bool is_slow = resolver_.get_round_trip(id) >= max_first_timeout_;
-    const Instant overdue_time = update.start_time + (is_slow ? std::min(timeout, max_hold_ / 2) : 0s);
+    const Instant overdue_time = update.start_time + (is_slow ? std::min(timeout, max_extension_ / 2) : 0s);
     update.send_time = std::min(
         update.send_time, std::max(overdue_time, context_.now + max_first_timeout_ / kUpdateBurstDivisor));
   }
-  // No hold outlasts the lease, so a lost update has to be repeated before that ends.
+  // No extension outlasts the lease, so a lost update has to be repeated before that ends.
   if (expects_reply && expiry_ != kNever && context_.now < expiry_) {
     const Duration interval = std::max((expiry_ - context_.now) / 3, 2 * kUpdateRetryInterval);
     update.send_time = std::min(update.send_time, context_.now + interval);
@@ -218,7 +219,7 @@ void MoveNotifier::send_batch() {
 void MoveNotifier::handle_relocation(StableId id) {
   const auto found = pending_.find(id);
   if (found == pending_.end() || found->second.sent_count <= 1) return;
-  found->second.relocation_end = context_.now + kMaxDrainHold;
+  found->second.relocation_end = context_.now + kMaxDrainExtension;
   send_times_.erase({found->second.send_time, id});
   next_batch_ = found->second.send_time = context_.now;
   send_times_.emplace(context_.now, id);
@@ -229,7 +230,7 @@ void MoveNotifier::poll() {
   if (context_.now >= next_translation_) translate_batch();
   if (pending_.empty() || context_.now < next_batch_) return;
   send_batch();
-  update_drain_hold();
+  update_drain_extension();
 }
 
 }  // namespace vento

@@ -42,8 +42,8 @@ class MoveNotifier {
     return std::min(next_translation_, pending_.empty() ? kNever : next_batch_);
   }
   /// Until this time, packets may still be sent to a previous locator, so no move starts its drain.
-  [[nodiscard]] Instant get_drain_hold_end() const {
-    return next_translation_ == kNever ? drain_hold_end_ : next_translation_ + kMaxDrainHold;
+  [[nodiscard]] Instant get_drain_extension_end() const {
+    return next_translation_ == kNever ? drain_extension_end_ : next_translation_ + kMaxDrainExtension;
   }
   /// Returns the block whose translation has yet to start, or 0.
   [[nodiscard]] GroupId get_switching_group() const {
@@ -58,7 +58,8 @@ class MoveNotifier {
     Instant last_send_time{};
     /// Until this time, the update occupies the window.
     Instant flight_end{};
-    /// Until this time, the update is repeated as during the hold, because its receiver has a new locator.
+    /// Until this time, the update is repeated as during the extension, because its receiver has a new
+    /// locator.
     Instant relocation_end{};
     /// The correspondent was not silent at the move, or has sent a message since.
     bool is_responsive = false;
@@ -73,8 +74,8 @@ class MoveNotifier {
   void send_update(StableId id, const Ipv6Address& locator, PendingUpdate& update);
   void send_batch();
   void translate_batch();
-  [[nodiscard]] Instant get_hold_end(StableId id, const PendingUpdate& update) const;
-  void update_drain_hold();
+  [[nodiscard]] Instant get_extension_end(StableId id, const PendingUpdate& update) const;
+  void update_drain_extension();
 
   DirectoryEndpoint& endpoint_;
   Context& context_;
@@ -90,11 +91,11 @@ class MoveNotifier {
   std::vector<StableId> untranslated_ids_;
   Instant next_translation_ = kNever;
   Instant next_batch_{};
-  Instant drain_hold_end_{};
+  Instant drain_extension_end_{};
   /// The deadline of a locator that expires within kUnspacedUpdatePeriod, if there is one.
   Instant expiry_ = kNever;
   Duration max_first_timeout_ = kMaxOrdinaryRoundTrip;
-  Duration max_hold_ = kMaxDrainHold;
+  Duration max_extension_ = kMaxDrainExtension;
   std::size_t window_size_ = kInitialUpdateWindow;
   UpdatePacer pacer_;
   Duration move_uptime_{};

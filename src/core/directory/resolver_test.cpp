@@ -318,21 +318,21 @@ TEST_F(ResolverTest, DrainIsHeldUntilTheCurrentRecordIsAcknowledged) {
   EXPECT_EQ(server.poll().datagrams.size(), 1U);
   EXPECT_EQ(server.poll(kUpdateRetryInterval).datagrams.size(), 1U);
   server.notifier.handle_acknowledgment({client.id, update.incarnation, update.sequence - 1});
-  EXPECT_EQ(server.notifier.get_drain_hold_end(), server.context.start_time + kMaxTotalDrainHold);
+  EXPECT_EQ(server.notifier.get_drain_extension_end(), server.context.start_time + kMaxTotalDrainExtension);
   server.notifier.handle_acknowledgment({client.id, update.incarnation, update.sequence});
-  EXPECT_LE(server.notifier.get_drain_hold_end(), server.context.now);
+  EXPECT_LE(server.notifier.get_drain_extension_end(), server.context.now);
 }
 
 TEST_F(ResolverTest, DrainIsHeldThroughManyLostUpdatesButOnlyOnceForADeadCorrespondent) {
   client.resolver.handle_answer(client.request_answer(server));
   client.move_to(4);
   EXPECT_GE(client.count_datagrams(7s), 35U);
-  EXPECT_GT(client.notifier.get_drain_hold_end(), client.context.now);
+  EXPECT_GT(client.notifier.get_drain_extension_end(), client.context.now);
   client.count_datagrams(1s);
-  EXPECT_LE(client.notifier.get_drain_hold_end(), client.context.now);
+  EXPECT_LE(client.notifier.get_drain_extension_end(), client.context.now);
   client.move_to(5);
   client.count_datagrams(1500ms);
-  EXPECT_LE(client.notifier.get_drain_hold_end(), client.context.now);
+  EXPECT_LE(client.notifier.get_drain_extension_end(), client.context.now);
 }
 
 TEST_F(ResolverTest, RequesterBehindALossyPathHoldsTheDrainAlthoughItsLookupFailed) {
@@ -341,15 +341,15 @@ TEST_F(ResolverTest, RequesterBehindALossyPathHoldsTheDrainAlthoughItsLookupFail
   server.count_datagrams(4s);
   server.move_to(4);
   server.count_datagrams(3s);
-  EXPECT_GT(server.notifier.get_drain_hold_end(), server.context.now);
+  EXPECT_GT(server.notifier.get_drain_extension_end(), server.context.now);
 }
 
 TEST_F(ResolverTest, CorrespondentWithoutARouteDelaysTheDrainOnlyAfterARecentQuery) {
   const auto delays_drain = [&](std::uint8_t position) {
     server.move_to(position);
     server.resolver.handle_unreachable_locator(client.id);
-    server.count_datagrams(kMinDrainHold + 1s);
-    return server.notifier.get_drain_hold_end() > server.context.now;
+    server.count_datagrams(kMinDrainExtension + 1s);
+    return server.notifier.get_drain_extension_end() > server.context.now;
   };
   server.resolver.handle_answer(server.request_answer(client));
   EXPECT_FALSE(delays_drain(4));
@@ -362,7 +362,7 @@ TEST_F(ResolverTest, StallOfTheMoverDoesNotEndTheHold) {
   client.move_to(4);
   client.poll();
   client.poll(9s);
-  EXPECT_GT(client.notifier.get_drain_hold_end(), client.context.now);
+  EXPECT_GT(client.notifier.get_drain_extension_end(), client.context.now);
 }
 
 TEST_F(ResolverTest, OneQueryFromANewLocatorResumesTheUpdatesThere) {
@@ -491,7 +491,7 @@ TEST_F(ResolverTest, NodesThatMoveTogetherDoNotOverflowASlowLink) {
     mover.notifier.start_updates(true, 2 * kCount);
   }
   std::deque<std::pair<TestNode*, StableId>> queue;
-  for (Duration time{}; time < kMaxMergeDrainHold; time += kServiceTime) {
+  for (Duration time{}; time < kMaxMergeDrainExtension; time += kServiceTime) {
     for (TestNode& mover : movers) {
       for (const DirectDatagram& datagram : mover.poll(kServiceTime).datagrams) {
         if (decode_message<DirectMessage>(datagram.payload).value_or(DirectMessage{}).update)
@@ -518,7 +518,8 @@ Duration measure_update_round(const std::function<Duration(int)>& get_round_trip
   const Instant move_time = mover.context.now;
   const LocatorRecord& record = mover.endpoint.signer.get_record();
   std::multimap<Instant, StableId> arrivals;
-  while (mover.notifier.get_next_deadline() != kNever && mover.context.now < move_time + kMaxTotalDrainHold) {
+  while (mover.notifier.get_next_deadline() != kNever &&
+         mover.context.now < move_time + kMaxTotalDrainExtension) {
     mover.notifier.observe_locator_deadline(move_time + locator_lifetime);
     for (const DirectDatagram& datagram : mover.poll(10ms).datagrams) {
       if (decode_message<DirectMessage>(datagram.payload).value_or(DirectMessage{}).update)
@@ -569,9 +570,9 @@ TEST_F(ResolverTest, CorrespondentThatKeepsQueryingExtendsTheHold) {
   client.count_datagrams(7s);
   client.resolver.handle_query(server.endpoint.make_query(client.id, 1, 0));
   client.count_datagrams(7s);
-  EXPECT_GT(client.notifier.get_drain_hold_end(), client.context.now);
+  EXPECT_GT(client.notifier.get_drain_extension_end(), client.context.now);
   client.count_datagrams(2s);
-  EXPECT_LE(client.notifier.get_drain_hold_end(), client.context.now);
+  EXPECT_LE(client.notifier.get_drain_extension_end(), client.context.now);
 }
 
 TEST_F(ResolverTest, LookupsOfAbsentOwnersDoNotStarveANewOne) {

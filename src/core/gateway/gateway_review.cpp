@@ -6,12 +6,12 @@ namespace vento {
 namespace {
 
 constexpr Duration kReviewInterval = 15s;
-/// An offer must have lasted this long. It is also the first hold after a failure.
+/// An offer must have lasted this long. It is also the first backoff after a failure.
 constexpr Duration kMinOfferAge = 30s;
 /// No check shows that such a line works again, so each return risks an outage.
-constexpr Duration kDeadLineHold = 30min;
+constexpr Duration kDeadLineBackoff = 30min;
 /// A gateway that has served for this long has no record of failures.
-constexpr Duration kMaxHold = 4h;
+constexpr Duration kMaxBackoff = 4h;
 /// A voluntary change lasts at least as long as the report that it is based on.
 constexpr Duration kReportLifetime = 5min;
 /// A short call can end in this time. A VPN never does, and would keep the drain from ending.
@@ -42,7 +42,7 @@ std::optional<GatewayId> GatewayReview::poll(Instant now, const Input& input) {
   if (input.has_former_traffic) former_traffic_time_ = now;
   has_sent_ |= input.has_sent;
   if (asked_gateway_ != 0 && now >= request_deadline_) {
-    candidates_[std::exchange(asked_gateway_, 0)].hold_end = now + kReportLifetime / 5;
+    candidates_[std::exchange(asked_gateway_, 0)].backoff_end = now + kReportLifetime / 5;
     next_review_ = now;
   }
   if (asked_gateway_ != 0) return asked_gateway_;
@@ -82,9 +82,9 @@ void GatewayReview::update_candidates(Instant now, const Input& input) {
 void GatewayReview::record_change(Instant now, GatewayId gateway) {
   if (next_reason_.empty() && gateway_ != 0) {
     Candidate& failed = candidates_[gateway_];
-    if (now > selection_time_ + kMaxHold) failed.failure_hold = {};
-    failed.failure_hold = std::clamp(2 * failed.failure_hold, kMinOfferAge, kMaxHold);
-    failed.hold_end = now + failed.failure_hold;
+    if (now > selection_time_ + kMaxBackoff) failed.failure_backoff = {};
+    failed.failure_backoff = std::clamp(2 * failed.failure_backoff, kMinOfferAge, kMaxBackoff);
+    failed.backoff_end = now + failed.failure_backoff;
     next_reason_ = "failover";
   }
   const bool is_voluntary = next_reason_ == "better_rate";
@@ -102,8 +102,8 @@ void GatewayReview::record_change(Instant now, GatewayId gateway) {
 
 void GatewayReview::record_dead_line(Instant now, GatewayId id) {
   Candidate& failed = candidates_[id];
-  failed.failure_hold = std::clamp(2 * failed.failure_hold, kDeadLineHold, kMaxHold);
-  failed.hold_end = now + failed.failure_hold;
+  failed.failure_backoff = std::clamp(2 * failed.failure_backoff, kDeadLineBackoff, kMaxBackoff);
+  failed.backoff_end = now + failed.failure_backoff;
   failed.has_delivered = false;
   next_reason_ = "dead_line";
 }
@@ -128,7 +128,7 @@ GatewayId GatewayReview::find_better_gateway(Instant now) const {
     if (id == gateway_ || !candidate.cost ||
         (id != former_gateway_ && !may_displace &&
          (uses_former_gateway(now) || !is_distant(*present.cost, *candidate.cost))) ||
-        (is_recent && is_draining(id)) || now < candidate.hold_end ||
+        (is_recent && is_draining(id)) || now < candidate.backoff_end ||
         (!must_leave && (now < candidate.stable_time || (is_recent && !candidate.is_proven()))))
       continue;
     // If either gateway reports no load, only the paths differ.

@@ -43,9 +43,9 @@ class GatewayReview {
     bool has_delivered = false;
     /// When its offer has lasted long enough for a voluntary change.
     Instant stable_time{};
-    /// It gets no client but by a failover before this time. The hold doubles with each failure.
-    Instant hold_end{};
-    Duration failure_hold{};
+    /// It gets no client but by a failover before this time. The backoff doubles with each failure.
+    Instant backoff_end{};
+    Duration failure_backoff{};
 
     [[nodiscard]] bool is_proven() const { return has_evidence || has_delivered; }
   };

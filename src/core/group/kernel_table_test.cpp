@@ -92,7 +92,7 @@ TEST(KernelTable, AFallbackRouteToAnOwnGroupEndsNoInheritedRouteInsideIt) {
   scope.set_origins(DestinationKind::kChild, {});
   scope.apply_update(node.neighbor, {.routes = {{{DestinationKind::kChild, 3}, kFallbackCost, 2}}});
   // A member that has just stopped originating the child selects no other path during the hold time.
-  node.context.now += kRouteHoldTime;
+  node.context.now += kSelectionDelay;
   scope.poll();
   KernelTable table(node.context, node.daemon, node.links, node.groups, {{group.get_child(1).to_ipv6(), 7}});
   std::vector<KernelRoute> replaced_routes;
@@ -219,7 +219,7 @@ struct SplitGroupTest : testing::Test, LegacyLayers {
   /// Makes the route to the voter suspect, and selects a route to the owner through `outsider`.
   void yield_to_owner() {
     advertise_routes(true);
-    context.now += kRouteHoldTime;
+    context.now += kSelectionDelay;
     apply_update(groups.get_global_routes(), outsider,
                  {.routes = {{{DestinationKind::kNetwork, 100}, 0, kLargeNetwork, {78}}}});
   }

@@ -4,7 +4,7 @@ namespace vento {
 namespace {
 
 /// Covers the time between two reasons for a link, such as a join and the first route of the group.
-constexpr Duration kNeedHoldTime = 1s;
+constexpr Duration kNeedLifetime = 1s;
 /// A network that keeps growing, or a join that keeps waiting, keeps a link on standby for at most this long.
 constexpr Duration kMaxWakeDelay = 15s;
 
@@ -44,7 +44,7 @@ std::vector<NeighborId> LinkStandby::poll() {
     if (is_needed(neighbor, state)) {
       state.needed_until = kNever;
     } else if (state.needed_until == kNever) {
-      state.needed_until = context_.now + kNeedHoldTime;
+      state.needed_until = context_.now + kNeedLifetime;
     }
     local.needs_link =
         !links_.get_neighbor(neighbor).is_marginal || !context_.has_reached(state.needed_until);

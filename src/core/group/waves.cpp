@@ -252,7 +252,7 @@ void Waves::remove_neighbor(NeighborId neighbor) {
   }
 }
 
-void Waves::poll(Instant switch_hold_end) {
+void Waves::poll(Instant earliest_switch_answer) {
   for (; !expiries_.empty() && expiries_.front().first <= context_.now; expiries_.pop_front()) {
     seen_ids_.erase(expiries_.front().second);
     results_.erase(expiries_.front().second);
@@ -272,7 +272,7 @@ void Waves::poll(Instant switch_hold_end) {
     const bool is_answered =
         wave.is_forwarded && wave.neighbors.empty() && !awaits_activation(daemon_, wave.request) &&
         (!is_announcement(wave.request) || can_answer_announcement(wave)) &&
-        (wave.request.kind != WaveKind::kSwitch || context_.has_reached(switch_hold_end));
+        (wave.request.kind != WaveKind::kSwitch || context_.has_reached(earliest_switch_answer));
     const bool is_complete = is_answered && wave.late_neighbors.empty();
     if (is_answered && !is_complete) send_provisional_result(wave);
     if (is_complete || context_.has_reached(wave.deadline)) {

@@ -151,8 +151,8 @@ class Waves {
   }
   void remove_neighbor(NeighborId neighbor);
   void set_suspect(NeighborId neighbor, bool is_suspect);
-  /// This node answers a kSwitch wave no earlier than `switch_hold_end`.
-  void poll(Instant switch_hold_end = {});
+  /// This node answers a kSwitch wave no earlier than `earliest_switch_answer`.
+  void poll(Instant earliest_switch_answer = {});
 
  private:
   using NeighborSet = boost::container::flat_set<NeighborId>;

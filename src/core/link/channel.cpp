@@ -49,7 +49,7 @@ constexpr std::int64_t kMinLoadedPacketRate = 200;
 /// Below this share of its configured rate, the load of a crowded slow segment may be only control traffic.
 constexpr int kFullLoadPercent = 80;
 /// TCP senders pause for many seconds behind a long queue. A delay that lasts longer is that of the link.
-constexpr Duration kMaxQueueDrainTime = 1min;
+constexpr Duration kMaxDequeueTime = 1min;
 
 }  // namespace
 
@@ -315,9 +315,9 @@ void Channel::update_load(Instant now) {
   if (rate != 0 && (has_byte_load || has_packet_load)) {
     rate_meter_.record_load();
     loaded_at_ = now;
-    drain_rate_ = has_byte_load ? std::min(policy_.load, rate) : 0;
+    dequeue_rate_ = has_byte_load ? std::min(policy_.load, rate) : 0;
     is_loaded_ = true;
-  } else if (!cost_.has_queue() || now >= loaded_at_ + kMaxQueueDrainTime) {
+  } else if (!cost_.has_queue() || now >= loaded_at_ + kMaxDequeueTime) {
     is_loaded_ = false;
   }
   liveness_.set_loaded(is_loaded_);
@@ -681,12 +681,12 @@ void Channel::fill_status(Instant now, NeighborStatus& status) const {
   // Only a packet from the neighbor updates `is_loaded_`, and an idle segment has none.
   const std::int64_t max_control_load =
       is_shared() && pacer_.get_rate() == kMinRate ? policy_.configured_capacity * kFullLoadPercent / 100 : 0;
-  const std::int64_t min_load = std::max(drain_rate_ / kLoadedRateDivisor, max_control_load);
-  const bool is_draining = is_loaded_ && (status.has_queue || policy_.load >= min_load);
+  const std::int64_t min_load = std::max(dequeue_rate_ / kLoadedRateDivisor, max_control_load);
+  const bool is_dequeuing = is_loaded_ && (status.has_queue || policy_.load >= min_load);
   status.rate = get_link_rate();
   status.load = policy_.load;
   status.cost_rate = cost_.get_rate();
-  status.drain_rate = is_draining ? drain_rate_ : 0;
+  status.dequeue_rate = is_dequeuing ? dequeue_rate_ : 0;
   status.full_packet_sent_at = full_packet_sent_at_;
   status.is_saturated = is_saturated(now);
   status.has_spare_budget = pacer_.get_full_time() <= now + kBusyProbeInterval;

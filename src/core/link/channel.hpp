@@ -191,8 +191,8 @@ class Channel {
   /// The same for routing and directory segments. An acknowledgment that is due does not reset it.
   Instant small_frame_time_ = Instant::min();
   Instant loaded_at_{};
-  /// See NeighborStatus::drain_rate. It is the value at `loaded_at_`.
-  std::int64_t drain_rate_ = 0;
+  /// See NeighborStatus::dequeue_rate. It is the value at `loaded_at_`.
+  std::int64_t dequeue_rate_ = 0;
   /// See NeighborStatus::full_packet_sent_at.
   Instant full_packet_sent_at_ = Instant::min();
   Instant exhaustion_start_{};

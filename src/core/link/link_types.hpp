@@ -226,7 +226,7 @@ struct NeighborStatus {
   /// The bytes per second of the interface, in its busier direction.
   std::int64_t load = 0;
   /// If the load of the interface is near the rate of the link: the lesser, in bytes per second. Otherwise 0.
-  std::int64_t drain_rate = 0;
+  std::int64_t dequeue_rate = 0;
   /// When the latest acknowledged link packet of 1,280 bytes was sent.
   Instant full_packet_sent_at = Instant::min();
   /// Those that this end has found. They outlast the adjacency.

@@ -129,8 +129,8 @@ bool Liveness::has_beacons(Instant now) const {
 void Liveness::set_capacity(std::int64_t capacity, std::int64_t share_count) {
   min_final_retry_interval_ =
       std::min(Duration(1s) * kBytesPerFinalRetry * share_count / capacity, kMaxFinalRetryInterval);
-  const Duration drain_time = std::min(Duration(1s) * kSharedQueueSize / capacity, kMaxTotalSilence);
-  shared_queue_delay_ = share_count > 1 && drain_time > 1s ? drain_time : 0s;
+  const Duration dequeue_time = std::min(Duration(1s) * kSharedQueueSize / capacity, kMaxTotalSilence);
+  shared_queue_delay_ = share_count > 1 && dequeue_time > 1s ? dequeue_time : 0s;
   capacity_interval_ = std::min(Duration(1s) * kBytesPerRapidProbe / capacity, kBusyProbeInterval);
 }
 

@@ -61,7 +61,7 @@ TEST_F(DetourDetectorTest, AMemberBehindADetourFailsAlthoughItReachesTheQuorum) 
   for (const std::uint32_t cost : {0U, kFailedGroupCost}) {
     const Route coordinator{{DestinationKind::kVoter, 5}, cost, VoterState{1, false, true}.to_value()};
     group.routes.apply_update(neighbor, {.routes = {coordinator}, .is_complete = true});
-    context.now += kMaxRouteHoldTime;
+    context.now += kMaxSelectionDelay;
     groups.poll();
     EXPECT_FALSE(group.is_failed()) << "a route that bypasses the detour may still arrive";
     context.now += kFailureDelay;

@@ -152,12 +152,12 @@ void NameSearcher::add_unlisted_prefixes(Step& step) const {
   }
   // The hold of a route can outlast its stale entry, while the other nodes already use the new path.
   if (step.search.level == NameSearch::kAllNetworks) {
-    for (const NetworkId id : groups_.get_global_routes().list_held_ids(DestinationKind::kNetwork))
+    for (const NetworkId id : groups_.get_global_routes().list_delayed_ids(DestinationKind::kNetwork))
       insert_prefix(prefixes, Prefix{id}.get_ancestor(kTopLevel).to_ipv6());
   }
   const Membership* group = find_searched_group(step.search);
   if (group == nullptr) return;
-  for (const std::uint64_t position : group->routes.list_held_ids(DestinationKind::kChild)) {
+  for (const std::uint64_t position : group->routes.list_delayed_ids(DestinationKind::kChild)) {
     for (const GroupAddress& address : group->addresses)
       insert_prefix(prefixes, address.prefix.get_child(static_cast<Position>(position)).to_ipv6());
   }

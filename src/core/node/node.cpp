@@ -160,7 +160,7 @@ class Node::Components final : public LinkListener {
     relay.poll();
     if (names) names->poll();
     if (topology_collector) topology_collector->poll();
-    services.waves.poll(directory ? directory->get_drain_hold_end() : Instant{});
+    services.waves.poll(directory ? directory->get_drain_extension_end() : Instant{});
     survey_responder.poll();
     committees.poll();
     bootstrap.poll();

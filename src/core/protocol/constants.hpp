@@ -42,9 +42,10 @@ inline constexpr std::size_t kMaxRevokedGrants = 1024;
 
 // Routing.
 /// How long a worsened route ignores alternatives that may depend on the same failure.
-inline constexpr Duration kRouteHoldTime = 150ms;
-/// The hold time grows to this limit while each loss of a route follows the previous within the lifetime.
-inline constexpr Duration kMaxRouteHoldTime = 5s;
+inline constexpr Duration kSelectionDelay = 150ms;
+/// The selection delay grows to this limit while each loss of a route follows the previous within the
+/// lifetime.
+inline constexpr Duration kMaxSelectionDelay = 5s;
 inline constexpr Duration kRouteLossLifetime = 8s;
 
 /// How long the kernel keeps a route without a replacement, so that a daemon restart loses no traffic.

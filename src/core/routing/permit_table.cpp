@@ -422,7 +422,7 @@ bool PermitTable::delays_routes(NeighborId neighbor) {
   if (!has_legacy_peer_ || !is_legacy(neighbor)) return false;
   if (!switching_routes_.empty() &&
       !context_.has_reached(
-          delayed_peers_.try_emplace(neighbor, context_.now + kRouteHoldTime).first->second))
+          delayed_peers_.try_emplace(neighbor, context_.now + kSelectionDelay).first->second))
     return true;
   delayed_peers_.erase(neighbor);
   return false;
@@ -574,7 +574,7 @@ bool PermitTable::update_entry(Entries::iterator item, const Enclosure& enclosur
     if (const Instant start = get_wait_start(entry, target, enclosure); start != kNever)
       awaited_routes_[prefix] = start;
     if (has_legacy_peer_ && entry.is_selected() && entry.is_pending() &&
-        find_installed_target(prefix).peer != nullptr && !has_reached(entry.selection_time + kRouteHoldTime))
+        find_installed_target(prefix).peer != nullptr && !has_reached(entry.selection_time + kSelectionDelay))
       switching_routes_.insert(prefix);
     if (!has_exempt || !has_longer_entry(item)) {
       answer_requests(prefix, entry);

@@ -387,7 +387,7 @@ RouteScope::Metric RouteScope::get_metric(const Route& candidate, const Peer& pe
 // A hub has a path from each leaf, and must not compare them all for each update.
 void RouteScope::update_candidate(Destination destination, Entry& entry, NeighborId neighbor,
                                   const Route* candidate) {
-  if (!entry.best || entry.best->next_hop == neighbor || held_.contains(destination) ||
+  if (!entry.best || entry.best->next_hop == neighbor || delayed_.contains(destination) ||
       destination.kind == DestinationKind::kShortcut ||
       (candidate != nullptr && get_metric(*candidate, peers_.at(neighbor)) < get_metric(*entry.best)))
     select_route(destination, entry);
@@ -396,12 +396,12 @@ void RouteScope::update_candidate(Destination destination, Entry& entry, Neighbo
 void RouteScope::select_route(Destination destination, Entry& entry) {
   const Metric previous_metric = entry.best ? get_metric(*entry.best) : kInfiniteMetric;
   const NeighborId previous_hop = entry.best ? entry.best->next_hop : 0;
-  if (context_.now >= entry.hold_end) entry.feasible_metric = previous_metric;
+  if (context_.now >= entry.selection_delay_end) entry.feasible_metric = previous_metric;
 
   const auto origin = std::ranges::find(origins_, destination, &Route::destination);
   const Route* selected = origin == origins_.end() ? nullptr : &*origin;
-  // A former origin has no stale next hop to forward to during a hold, so any path is better than none.
-  // That of an export or a shortcut has the group's own routes.
+  // A former origin has no stale next hop to forward to during a selection delay, so any path is better than
+  // none. That of an export or a shortcut has the group's own routes.
   const bool is_export = destination.kind == DestinationKind::kExport;
   const bool is_child = destination.kind == DestinationKind::kChild;
   if (selected == nullptr && entry.best && previous_hop == 0 && destination.kind < DestinationKind::kExport &&
@@ -410,7 +410,7 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   // A member that leaves a child raises its cost first. Otherwise the whole child is giving up the position.
   const bool is_vacated = is_child && selected == nullptr && entry.feasible_metric == 0;
   Metric selected_metric = selected != nullptr ? get_metric(*selected) : kInfiniteMetric;
-  Metric held_metric = kInfiniteMetric;
+  Metric delayed_metric = kInfiniteMetric;
   const Metric switch_metric = is_export ? get_switch_metric(entry) : kInfiniteMetric;
   const bool is_worsening = has_worsened(entry) || ((selected != nullptr || is_export) && previous_hop == 0 &&
                                                     selected_metric > previous_metric);
@@ -436,8 +436,8 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
         is_child && candidate.value != entry.feasible_value && candidate.value != entry.former_value;
     const bool is_new_peer = is_child && !entry.best && peer.preceding_query >= entry.query;
     if (!is_current && !has_new_holder &&
-        (is_vacated || (!is_new_peer && candidate.path.size() > 1 && needs_hold(entry, candidate)))) {
-      held_metric = std::min(held_metric, metric);
+        (is_vacated || (!is_new_peer && candidate.path.size() > 1 && needs_delay(entry, candidate)))) {
+      delayed_metric = std::min(delayed_metric, metric);
     } else {
       selected = &candidate;
       selected_metric = metric;
@@ -449,13 +449,14 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     // and switching among their stale paths would leave some nodes without any.
     const bool still_works = selected_metric < entry.feasible_metric + to_fine_cost(kStallPenalty / 2, 0) &&
                              context_.now >= entry.failure_expiry;
-    const Duration hold_time = selected == nullptr ? record_loss(entry)
-                               : still_works       ? kMaxRouteHoldTime / 2
-                                                   : kRouteHoldTime;
-    entry.hold_end = context_.now + hold_time;
+    const Duration selection_delay = selected == nullptr ? record_loss(entry)
+                                     : still_works       ? kMaxSelectionDelay / 2
+                                                         : kSelectionDelay;
+    entry.selection_delay_end = context_.now + selection_delay;
     entry.query = ++last_query_;
   }
-  if (held_metric < selected_metric || selected == nullptr) held_[destination] = entry.hold_end;
+  if (delayed_metric < selected_metric || selected == nullptr)
+    delayed_[destination] = entry.selection_delay_end;
   if (selected != nullptr) {
     entry.feasible_metric = std::min(entry.feasible_metric, selected_metric);
     entry.lowest_metric = std::min(
@@ -504,9 +505,9 @@ bool RouteScope::is_explained_by_failure(const Entry& entry) const {
   return failed_links_.is_affected(context_.now, path);
 }
 
-bool RouteScope::needs_hold(const Entry& entry, const Route& candidate) const {
+bool RouteScope::needs_delay(const Entry& entry, const Route& candidate) const {
   if (failed_links_.is_affected(context_.now, candidate.path) &&
-      (context_.now < entry.hold_end || has_worsened(entry)))
+      (context_.now < entry.selection_delay_end || has_worsened(entry)))
     return true;
   // On a slow or shared link, a wrong guess costs more than a right one gains.
   return get_metric(candidate) >= entry.feasible_metric &&
@@ -525,14 +526,14 @@ Duration RouteScope::record_loss(const Entry& entry) {
   });
   auto loss = std::ranges::find(losses_, destination, &Loss::destination);
   if (loss == losses_.end()) {
-    if (losses_.size() == kMaxDestinationsPerScope) return kRouteHoldTime;
+    if (losses_.size() == kMaxDestinationsPerScope) return kSelectionDelay;
     loss = losses_.insert(loss, {destination});
   }
   loss->expiry = context_.now + kRouteLossLifetime;
   // One failure often takes a route and then its first alternative.
-  if (++loss->count > 2) loss->hold_time.increase();
+  if (++loss->count > 2) loss->selection_delay.increase();
   // A node with one peer advertises none of that peer's paths, so it cannot keep a stale one alive.
-  return peers_.size() == 1 ? kRouteHoldTime : loss->hold_time.get_interval();
+  return peers_.size() == 1 ? kSelectionDelay : loss->selection_delay.get_interval();
 }
 
 const Route* RouteScope::find_candidate(std::uint32_t origination) const {
@@ -642,7 +643,7 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
 void RouteScope::acknowledge_withdrawal(Peer& peer, std::uint64_t id) {
   if (!peer.expects_drains || peer.drained_exports.size() == kMaxDestinationsPerScope) return;
   peer.drained_exports.push_back(id);
-  drain_end_ = std::min(drain_end_, context_.now + kRouteHoldTime);
+  drain_end_ = std::min(drain_end_, context_.now + kSelectionDelay);
 }
 
 void RouteScope::select_coordinator() {
@@ -836,15 +837,15 @@ void RouteScope::update_gateway_masks() {
 
 void RouteScope::poll() {
   std::vector<Destination> expired;
-  for (const auto& [destination, hold_end] : held_) {
-    if (context_.has_reached(hold_end)) expired.push_back(destination);
+  for (const auto& [destination, selection_delay_end] : delayed_) {
+    if (context_.has_reached(selection_delay_end)) expired.push_back(destination);
   }
   for (const Destination destination : expired) {
     Entry& entry = add_entry(destination);
-    held_[destination] = entry.hold_end;
+    delayed_[destination] = entry.selection_delay_end;
     select_route(destination, entry);
-    if (!context_.has_reached(held_[destination])) continue;
-    held_.erase(destination);
+    if (!context_.has_reached(delayed_[destination])) continue;
+    delayed_.erase(destination);
     if (!entry.best && entry.candidates.empty()) remove_entry(destination);
   }
   if (context_.has_reached(drain_end_)) {
@@ -872,9 +873,9 @@ std::vector<const Route*> RouteScope::list_routes(DestinationKind kind) const {
   return routes;
 }
 
-std::vector<std::uint64_t> RouteScope::list_held_ids(DestinationKind kind) const {
+std::vector<std::uint64_t> RouteScope::list_delayed_ids(DestinationKind kind) const {
   std::vector<std::uint64_t> ids;
-  for (const auto& [destination, hold_end] : held_) {
+  for (const auto& [destination, selection_delay_end] : delayed_) {
     const Entry* entry = destination.kind == kind ? find_entry(destination) : nullptr;
     if (entry != nullptr && !entry->best && !entry->candidates.empty()) ids.push_back(destination.id);
   }

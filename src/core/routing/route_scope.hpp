@@ -5,13 +5,13 @@
 // the newest state once. A path is never sent to a peer that is on it.
 //
 // When a route gets worse, only alternatives that were already closer to the destination are used during
-// kRouteHoldTime. They cannot lead back through this node, so a withdrawal spreads without path hunting.
-// If the failed link is known, a path that avoids it needs no hold, and a path over it always waits.
-// Where withdrawals are slower still, stale paths keep returning, so repeated losses lengthen the hold time,
-// except with a single peer.
-// A peer that was added after a loss is exempt, because it may lead to another part of a split child.
-// When a node stops originating a prefix, that fact follows its paths, and no node switches to one of them.
-// These rules only shorten the convergence. PermitTable keeps the kernel routes free of loops meanwhile.
+// kSelectionDelay. They cannot lead back through this node, so a withdrawal spreads without path hunting.
+// If the failed link is known, a path that avoids it needs no selection delay, and a path over it always
+// waits. Where withdrawals are slower still, stale paths keep returning, so repeated losses lengthen the
+// selection delay, except with a single peer. A peer that was added after a loss is exempt, because it may
+// lead to another part of a split child. When a node stops originating a prefix, that fact follows its paths,
+// and no node switches to one of them. These rules only shorten the convergence. PermitTable keeps the kernel
+// routes free of loops meanwhile.
 #pragma once
 
 #include <bitset>
@@ -263,8 +263,9 @@ class RouteScope {
   /// Returns whether the route was lost just now because its origin withdrew it, and not by a failure.
   [[nodiscard]] bool is_released(Destination destination) const;
   [[nodiscard]] std::vector<const Route*> list_routes(DestinationKind kind) const;
-  /// Returns the IDs of the destinations that have no route, while a peer's path to them waits for a hold.
-  [[nodiscard]] std::vector<std::uint64_t> list_held_ids(DestinationKind kind) const;
+  /// Returns the IDs of the destinations that have no route, while a peer's path to them waits for a
+  /// selection delay.
+  [[nodiscard]] std::vector<std::uint64_t> list_delayed_ids(DestinationKind kind) const;
   /// Returns the route to the reachable coordinator with the highest term, or null.
   [[nodiscard]] const Route* find_coordinator() const { return coordinator_; }
   /// Returns the route to the coordinator or, without one, to the voter that all members select. May be null.
@@ -318,14 +319,14 @@ class RouteScope {
     /// With the cost that the peer advertised, and the peer as the first node of the path.
     std::vector<Route> candidates;
     std::optional<Route> best;
-    /// The lowest own metric since the last hold time ended, and the `value` of that route.
+    /// The lowest own metric since the last selection delay ended, and the `value` of that route.
     Metric feasible_metric = kInfiniteMetric;
     std::uint64_t feasible_value = 0;
     /// The lowest own metric since `value` last changed.
     Metric lowest_metric = kInfiniteMetric;
     /// The holder of a child's position before `feasible_value`.
     std::uint64_t former_value = 0;
-    Instant hold_end{};
+    Instant selection_delay_end{};
     /// Until then, a known failure is the reason why the route got worse.
     Instant failure_expiry{};
     /// The number of the queries that follow the latest worsening.
@@ -341,7 +342,7 @@ class RouteScope {
   struct Loss {
     Destination destination;
     int count = 0;
-    Backoff hold_time{kRouteHoldTime, kMaxRouteHoldTime, 4};
+    Backoff selection_delay{kSelectionDelay, kMaxSelectionDelay, 4};
     Instant expiry{};
   };
 
@@ -361,9 +362,10 @@ class RouteScope {
   [[nodiscard]] bool has_worsened(const Entry& entry) const;
   /// Returns whether a known failure affects `entry.best`, which must exist.
   [[nodiscard]] bool is_explained_by_failure(const Entry& entry) const;
-  /// Returns whether `candidate`, which is not the selected route, must wait for the end of the hold time.
-  [[nodiscard]] bool needs_hold(const Entry& entry, const Route& candidate) const;
-  /// Returns the hold time after the loss of `entry.best`.
+  /// Returns whether `candidate`, which is not the selected route, must wait for the end of the selection
+  /// delay.
+  [[nodiscard]] bool needs_delay(const Entry& entry, const Route& candidate) const;
+  /// Returns the selection delay after the loss of `entry.best`.
   Duration record_loss(const Entry& entry);
   /// Returns any peer's route from `origination`, or null.
   [[nodiscard]] const Route* find_candidate(std::uint32_t origination) const;
@@ -411,8 +413,8 @@ class RouteScope {
   const Route* highest_voter_ = nullptr;
   const Route* coordinator_ = nullptr;
   bool has_quorum_ = false;
-  /// Destinations to select again when their hold time ends.
-  boost::container::flat_map<Destination, Instant> held_;
+  /// Destinations to select again when their selection delay ends.
+  boost::container::flat_map<Destination, Instant> delayed_;
   std::vector<Loss> losses_;
   FailedLinks failed_links_;
   /// When Peer::drained_exports are due.

@@ -44,7 +44,7 @@ class RouteScopeTest : public testing::Test {
 
   /// Returns 0 if there is no route.
   NeighborId get_next_hop_after_hold_time() {
-    context.now += kRouteHoldTime;
+    context.now += kSelectionDelay;
     scope.poll();
     const Route* route = scope.find_route(kDestination);
     return route != nullptr ? route->next_hop : 0;
@@ -111,7 +111,7 @@ TEST_F(RouteScopeTest, AnswersTheQueriesAndWithdrawalsOfVersion030) {
   const ScopeUpdate answer = take_updates(0).at(0);
   EXPECT_EQ(answer.answer, 7U);
   EXPECT_TRUE(answer.drained_exports.empty());
-  context.now += kRouteHoldTime;
+  context.now += kSelectionDelay;
   scope.poll();
   EXPECT_EQ(take_updates(0).at(0).drained_exports, std::vector{route.destination.id});
   EXPECT_TRUE(take_updates(1).at(0).drained_exports.empty());
@@ -122,7 +122,7 @@ TEST_F(RouteScopeTest, AFixedPrefixKeepsItsGatewayThroughASmallRiseOfTheCost) {
   const auto select_after = [&](std::uint64_t gateway, std::uint32_t cost) {
     Route route{.destination = destination, .cost = cost, .value = gateway, .detail = Bytes(17, 48)};
     scope.apply_update(peers.at(gateway - 1).id, {.routes = {route}});
-    context.now += kMaxRouteHoldTime;
+    context.now += kMaxSelectionDelay;
     scope.poll();
     return scope.find_route(destination)->value;
   };
@@ -240,7 +240,7 @@ TEST_F(RouteScopeTest, ARouteThatOnlyCostsMoreYieldsToAFartherNeighborAfterALong
   advertise_path(1, {5, 6, kOrigin});
   scope.apply_update(peers[0].id, {.routes = {{kDestination, 200, kOrigin, {kOrigin}}}});
   EXPECT_EQ(get_next_hop_after_hold_time(), peers[0].id);
-  context.now += kMaxRouteHoldTime / 2;
+  context.now += kMaxSelectionDelay / 2;
   EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
 }
 
@@ -378,7 +378,7 @@ TEST_F(RouteScopeTest, SlowPeerHasABoundedBacklogAndMissesNoWithdrawal) {
 
 TEST_F(RouteScopeTest, RequestsARefreshOnceARefusedRouteFits) {
   const auto take_refresh_request = [&] {
-    context.now += kMaxRouteHoldTime;
+    context.now += kMaxSelectionDelay;
     scope.poll();
     std::vector<ScopeUpdate> updates;
     for (std::size_t size = 0; !scope.collect_updates(peers[1].id, updates, size);) size = 0;

@@ -38,7 +38,7 @@ constexpr Duration kMinEchoQueueDelay = 50ms;
 constexpr std::int64_t kMaxEchoQueueSize = 1'800'000;
 constexpr Duration kMaxEchoQueueDelay = 26s;
 /// A radio may deliver only this fraction of its known rate.
-constexpr int kDrainRateDivisor = 2;
+constexpr int kDequeueRateDivisor = 2;
 /// A poll sees the bytes of the interface this late, so they may have been sent at an earlier rate.
 constexpr Duration kMaxCounterDelay = 3s;
 /// An interface has inbound load if it receives this many bytes per second, and this multiple of what it
@@ -134,7 +134,7 @@ void BestEffortProber::update_traffic(Instant now, const std::vector<NeighborSta
     link.transmitted_size += transmitted_size;
     link.received_size +=
         static_cast<std::int64_t>(current.received_byte_count - previous.received_byte_count);
-    if (std::exchange(link.rate, neighbor.rate) > kDrainRateDivisor * neighbor.rate)
+    if (std::exchange(link.rate, neighbor.rate) > kDequeueRateDivisor * neighbor.rate)
       link.rate_reduced_at = now;
     const bool has_earlier_rate =
         now < std::max(link.established_at, link.rate_reduced_at) + kMaxCounterDelay;
@@ -174,7 +174,8 @@ BestEffortProber::SegmentMap BestEffortProber::summarize_segments(
   return segments;
 }
 
-Duration BestEffortProber::compute_drain_time(Instant now, const NeighborStatus& neighbor, const Link& link) {
+Duration BestEffortProber::compute_dequeue_time(Instant now, const NeighborStatus& neighbor,
+                                                const Link& link) {
   // This end knows the rate only of its own direction. The sender of inbound load knows the other, and
   // reports a defect.
   const std::int64_t received_rate =
@@ -182,16 +183,16 @@ Duration BestEffortProber::compute_drain_time(Instant now, const NeighborStatus&
   const bool has_inbound_load =
       received_rate >= kMinInboundLoad && link.received_size >= kInboundLoadFactor * link.transmitted_size;
   return std::min(kMaxEchoQueueDelay,
-                  std::max({compute_transfer_time(kMaxEchoQueueSize, neighbor.drain_rate),
-                            kDrainRateDivisor * link.max_backlog,
+                  std::max({compute_transfer_time(kMaxEchoQueueSize, neighbor.dequeue_rate),
+                            kDequeueRateDivisor * link.max_backlog,
                             compute_transfer_time(kMaxEchoQueueSize, has_inbound_load ? received_rate : 0)}));
 }
 
 bool BestEffortProber::has_defect(Instant now, const NeighborStatus& neighbor, const Link& link,
                                   const Segment& segment) {
   const Duration queue_delay = link.round_trip_time - neighbor.info.round_trip_time;
-  const bool is_loaded = neighbor.drain_rate > 0;
-  const Duration timeout = std::max(2 * queue_delay, compute_drain_time(now, neighbor, link));
+  const bool is_loaded = neighbor.dequeue_rate > 0;
+  const Duration timeout = std::max(2 * queue_delay, compute_dequeue_time(now, neighbor, link));
   const int unqueued_reply_count = is_loaded ? kLoadedDefectReplyCount : kDefectReplyCount;
   const bool has_own_evidence =
       link.priority_reply_count >=

@@ -49,8 +49,8 @@ class BestEffortProber {
   }
   SegmentMap summarize_segments(const std::vector<NeighborStatus>& neighbors);
   /// Returns how long a working queue may hold a request or its reply, given the traffic of the interface.
-  [[nodiscard]] static Duration compute_drain_time(Instant now, const NeighborStatus& neighbor,
-                                                   const Link& link);
+  [[nodiscard]] static Duration compute_dequeue_time(Instant now, const NeighborStatus& neighbor,
+                                                     const Link& link);
   [[nodiscard]] static bool has_defect(Instant now, const NeighborStatus& neighbor, const Link& link,
                                        const Segment& segment);
   void update_traffic(Instant now, const std::vector<NeighborStatus>& neighbors);

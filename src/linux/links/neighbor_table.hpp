@@ -55,7 +55,7 @@ struct BestEffortState {
   /// NeighborStatus::rate at the latest poll, and when it was last less than half of the previous value.
   std::int64_t rate = 0;
   Instant rate_reduced_at{};
-  /// The time to drain what the interface has sent above that rate, which a bridged radio has to queue, and
+  /// The time to send what the interface has sent above that rate, which a bridged radio has to queue, and
   /// its maximum around `unanswered_since`.
   Duration backlog{};
   Duration max_backlog{};

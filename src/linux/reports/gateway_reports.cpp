@@ -15,7 +15,7 @@ std::string_view describe_candidate(Instant now, const GatewaySelector& selector
                                     const GatewayReview::Candidate& candidate) {
   if (selector.is_confirmed() && id == selector.get_gateway()) return "selected";
   if (id == selector.get_former_gateway().id) return "former";
-  if (now < std::max(candidate.hold_end, candidate.stable_time)) return "held";
+  if (now < std::max(candidate.backoff_end, candidate.stable_time)) return "held";
   return candidate.report_time != Instant{} && !candidate.is_proven() ? "unproven" : "available";
 }
 
