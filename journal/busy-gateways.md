@@ -76,6 +76,9 @@ One real home beside 1,600 emulated ones failed over in 1.3 and 1.4 s, and in 1.
 In the second run with 250, 43 homes stayed at the slow gateway, and the logs had 71 further selections about 19.8 s after the failure. Its logs were not kept, and it is not traced. In a later run, two homes
 had one such flow each, probably on the port of an earlier, pinned flow, and left the failed gateway after the same 20 s because no packet waited for it. So most of the 43 had probably selected the fast gateway while their new flows took the slow one.
 Port reuse cannot explain a constant 43 in both IP versions. Suspect the routes and pins after a voluntary change on a starved host.
+Two further runs of 52 homes, confined to one core of a host at a load of 80, did not show it, and the simulator has neither marks nor translations. By the code, only flows that are marked for the former gateway leave
+the selector without traffic, and one fault explains that for both IP versions: the recording chains of the state before the change still run beside the new marking chains. No way to that state was found.
+The next occurrence needs `nft list ruleset` of such a home.
 
 **The target of 2 s is missed at this packet rate.** The first lost packet leaves up to 0.5 s after the failure, the timeout and its polls take 0.9 to 1.3 s, and the next packet up to 0.5 s. At 20 packets/s, 50 homes had 1.4 and 1.5 s.
 

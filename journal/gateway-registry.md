@@ -28,6 +28,17 @@ A failure is a packet to a stable address that is late or lost while the walks b
 | That with the larger batches | 400; 24 s | Not run | Within the noise |
 | That with the exporters | Not run | 0; 2 s | The present code |
 
+Fresh seeds, with one binary and the two kept changes off and on. The runs are deterministic.
+
+| Seed | Late daemons: before | After | Splits: before | After |
+|--:|--:|--:|--:|--:|
+| 11 | 641; 26 s | 183; 25 s | 29; 8 s | 0; 1 s |
+| 12 | 2,416; 74 s | 374; 23 s | 39; 12 s | 0; 1 s |
+| 13 | 1,733; 34 s | 536; **37 s** | 18; 11 s | 11; 5 s |
+
+A sequence continues over the packets that are sent without a route, so it counts seconds in which both locators were routed. Internet flows had no such sequence of over 4 s, before or after, so the sessions were left alone.
+The 100 first contacts of a peak merge of 300 + 150 nodes took 1.69, 1.83, 1.98 and 2.03 s without the registries, and 1.68, 1.83, 2.22 and 1.90 s with them.
+
 | Not built | Why |
 |---|---|
 | Ask every exporter | 500 exports, for each search of each of 570 dead routers |
@@ -40,7 +51,7 @@ The wrong guess was that the small networks were the cause: 94 of the 105 reques
 
 ## What stands in the way
 
-- The 14 longest remaining failures all cross a bridge out of the overloaded valley. The search has to reach the bridge through the daemons, because datagrams to distant gateways would take the bridge without pacing:
+- In the first seed, the 14 longest remaining failures all cross a bridge out of the overloaded valley. The search has to reach the bridge through the daemons, because datagrams to distant gateways would take the bridge without pacing:
   200 failing lookups would send about 20 kB/s to each of them.
 - A requester whose own locator has no route gets no answer. Its users would get no reply either, but a one-way flow would work.
 - A mesh without a gateway, or with gateways of 0.3.0, has only the search.

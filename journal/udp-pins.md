@@ -51,6 +51,16 @@ and moves at the next voluntary change instead of staying.
 | Listing the flows before the change | A set update for every packet of every home |
 | A tracking zone for each slot | Other firewalls and inbound flows would have to agree on the zone |
 
+## Tracking zones
+
+The query by tuple finds only entries of the default zone, so the flows of a home whose firewall uses another stayed for 50 s. Recording the zone in the set would need `CONFIG_NF_CONNTRACK_ZONES` on every home.
+A newly listed flow without an entry now causes one dump of the lease's entries instead, which other homes never pay for.
+
+## Flows from before an upgrade
+
+Flows that began under 0.3.0 move at the first voluntary change: 3 of 4 homes in one real upgrade. By the code, their IPv6 entries have no slot, and their IPv4 entries are masqueraded, which the kernel ends with the tunnel's address.
+Postponing the change would only postpone that for a VPN. It was not fixed, and is in the changelog.
+
 ## A drain with a flow that never pauses
 
 A VPN kept `ventoctl drain` waiting for good. Ignoring UDP in the count would call the unplugging safe during a call that began a minute earlier. A home therefore releases its flows when the former gateway has reported
