@@ -470,6 +470,7 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [The documents gave two values for four limits](link-limits-in-the-documents.md)
 - [The log omits a membership after the kernel has expired its locator](membership-after-kernel-expiry.md)
 - [Overlaps that the uniqueness check missed](missed-overlaps.md)
+- [Fresh seeds by cause, and the loops that the campaign did not show](fresh-seeds-by-cause.md)
 - [Open failures of the fault campaign](open-campaign-seeds.md)
 - [The simulator ignored the settings of a piped scenario](piped-simulator-settings.md)
 - [The checker missed a renumbering that a quick return followed](return-during-a-drain.md)
