@@ -2,6 +2,9 @@
 
 This continues [merge-hub-load.md](merge-hub-load.md). All figures are **simulated**, unless they say otherwise.
 
+**Changes 1 and 3 were reverted.** A member without a default hop reached the movers only at their old locators until the route arrived, and the model had been weakened to allow that.
+They gained nothing at full size. A slow or paused router of the larger network therefore delays the switch again, as under "Before" below. [merge-route-tree.md](merge-route-tree.md) continues.
+
 ## Problem
 
 Confirm needed an answer from every router of the larger network, so the slowest one decided. A real merge stayed in Confirm while one host delayed frames by seconds
@@ -84,8 +87,7 @@ Not run: 28,000 + 12,000 nodes, the larger real graphs, and the acceptance cases
 
 ## Open
 
-- A move that follows a merge within 2 s drains the old locators of both after its own Switch wave and 0.5 s, which can be less than the merge's 2 s. Change 7 makes that likelier. `Mover` should keep the end of the merge's drain as an instant.
-- When the kernel expires a draining locator before the daemon reports its identity, the checker counts the node as having left. `resume-before-lease-expiry.json` failed so under one timing, by 5 µs.
+Two faults of the drain were left open, and are in [drain-of-a-move.md](drain-of-a-move.md).
 
 ## What stands in the way
 
