@@ -15,8 +15,8 @@ The destination had only 11 routes. But the hub's summary subscribes to all its 
 
 ## Changes
 
-1. **The destination's routes follow the tree of the mover's anchor routes** for 2 s. Only a link's first exchange is deferred, so no neighbor keeps a stale route, and a member with 0.3.0 gets them as early as before.
-2. **The members keep their route to the new /80** for that time. The nodes on the grant's path had originated it, and that change was flooded 20 ms ahead of Announce.
+1. **The destination's routes follow the tree of the mover's anchor routes** for 2 s. Only a link's first exchange is deferred, so no neighbor keeps a stale route, and a member with 0.3.0 still gets them during Announce.
+2. **The members keep their route to the new /80** for that time. The nodes on the grant's path had originated it, and that change was flooded just ahead of Announce.
 3. **A hub answers Announce before it sends those routes** to its 40 children in the tree.
 4. **Confirm skips a leaf that has no routes of the new root yet.** It had skipped a leaf before that attached, and once it had the routes, but not in between.
 5. **The view of the switch is sent twice.** After 1 to 4, the last one or two leaves switched 160 to 210 ms after nine tenths: the hub repeated their lost packet only after it had read 220 answers.
