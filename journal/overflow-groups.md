@@ -79,7 +79,7 @@ The rule stays. The separate path for the joiners of a split repair is gone: the
 `models/burst.pml` checks which joiner may enter a group that has skipped Confirm. A routed node can still select such a group by itself, as it could a planned one.
 
 Above level 1, one joiner from a merge or a split is a burst, so islands that arrive minutes apart each get a level-2 group. `Planner::is_join_burst` should require a second joiner, a live overflow group or a
-fast fill for them. That change was written but never built or measured.
+fast fill for them. That change was written but never built or measured then; it is [in use now](replacement-groups.md).
 
 ## What stands in the way
 

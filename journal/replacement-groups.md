@@ -43,6 +43,27 @@ The root failed in all three, so another valley founded the one network. In two 
 
 The absorption advances by one level-1 group in about 1.5 s: 0.5 to 1 s for the grant and the routes, and 0.5 s for Confirm.
 
+## At full size
+
+`three-valleys` with seed 9101 and all its flows. Every link starts up, the 570 routers lose power after 8 s, and return 48 s later. Both runs ended at their limit of wall time.
+
+| | With exports sent last | Also compression on the bridges, and holders that wait for a larger founder |
+|---|--:|--:|
+| The root fails, s | 19 | About 12, inferred |
+| Connected nodes; groups that found a network before the return | 38; 14 | 0; 3 |
+| Nodes of 4,439 in the largest network after 42 s | 2,000 | 4,430 |
+| Violations before the return | 6 | 8 |
+| After the return | Not reached | 282 networks after 13 s, and 58 flows to stable addresses out for over 12 s |
+
+The root lost its quorum in both. Its voters spread over the branches around the centroid, not over its children, so at most two of seven are beyond the bridges. We left that:
+with four there, every round would cross a bridge, and a cut would take the root from the largest valley. Our first guess was an election that timed out, but the times did not fit it.
+
+In the first run, the route to the last working network disappeared when the root failed, and all nodes that were waiting for it founded within 0.2 s. A holder now also waits while a higher group has a working child.
+In the second, the first new network appeared after 25 s and the absorption took until 38 s. A leftover group founded its own at 37 s, so the wait now restarts with that network. That last change was not measured at full size.
+
+A rehearsal with 6,000 real daemons, on hosts with up to 60% stolen time, had 2 connected founders until 40 s, and then collapsed. The replacement group's Confirm through the root did not complete in 22 s,
+and a level-2 group without a coordinator attracted requests for 13 s. At the repair limit, 150 nodes founded networks that never merged. That build also had the regression below.
+
 ## A mover enters a group that skipped Confirm
 
 | Option | Verdict |
@@ -50,3 +71,24 @@ The absorption advances by one level-1 group in about 1.5 s: 0.5 to 1 s for the 
 | Every such group runs Confirm in the background | Not built. A cold start would get one wave through a level-2 group for each planned group |
 | Its coordinator runs Confirm at the first request of a routed holder | Not built. A successor would lose the demand, and groups are handed over soon after they fill |
 | **The view says that Confirm was skipped, and the mover runs it** | Kept: `AncestorConfirmation`. It costs each such mover a wave through the parent, for 15 s after the group was placed |
+
+**The first version was a regression.** Every mover that ran Confirm also confirmed the ancestors. In the real cold start of 6,000, that included 861 first joins into moving groups and 441 nodes of merging networks.
+Their Confirm took 2.3 and 6.7 s instead of 0.3 and 0.6 s, and 174 were abandoned. Our runs had missed it, because they all began without CPU limits.
+
+| Cold start of 1,990 nodes with CPU limits, seed 4 | `cold_start_s` |
+|---|--:|
+| Before | 8.3 |
+| Every mover confirms | 10.5 |
+| Only movers from the same network, a split or a network of 32 or more, and only groups that they are not in | 8.4 |
+
+A published small network is routed everywhere, and its movers are thus still exposed. Including them would bring the waves back under overload, when every small network is published after 2 s.
+The violation that started this, a leaf whose own network never had a route, is not removed either: it had no reachability to lose, but the checker's exemption ends when it switches.
+
+## What stands in the way
+
+| Target | Obstacle |
+|---|---|
+| No violation in the power loss | A failed root costs 25 s before the absorption begins, and that takes 13 s. Sampled walks to the old locators of the last groups fail after the checker's 30 s. We did not find out why the root's hold ran its full 10 s |
+| The same, on overloaded routers | The repair needs one Confirm through the root, which the slowest router of the whole mesh delays. The promised 60 s then make every remaining holder found a network at once. **The next step** is to give those a replacement group below their lowest working ancestor instead |
+| The return, and a third of 6,000 with Internet in 5 s | 13 s after the return, 1,060 nodes were outside the main network, and about 40 entered it a second. Blocks of level 2 spent 1 to 3 s in Commit and over 2 s in Announce. With 1,100 nodes `internet_recovery_p99_s` is 4.2. [overflow-groups.md](overflow-groups.md#what-stands-in-the-way) has the chains of small networks |
+| A hub with 600 leaves in 3 s; 40 MIPS; 2,000 leaves | Not worked on here. [join-backlog.md](join-backlog.md#third-round) has the measurements |
