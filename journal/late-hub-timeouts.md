@@ -31,7 +31,7 @@ Real runs, each row added to the previous, at a load of 70 to 160. A pass is a s
 
 | Change | Passed | CPU time of those, ms |
 |---|--:|---|
-| None | 0 of 5 | |
+| None, with a capture or a profiler attached | 0 of 5 | |
 | The first hellos carry the delay of the start; a late hub suspends its join timeout; requests and repeated elections wait for the pace; control messages go first; fewer hellos and counter readings | 0 of 3 | |
 | Leaves keep holding their failed group while the hub is late. Its limit had ended it 21 s after the fault | 4 of 6 | 75 to 119 |
 | The hub reads after each eighth of its links | 6 of 6 | 62 to 136 |
