@@ -52,13 +52,13 @@ The notices cost as much as the exports that they replaced. Probably the slow li
 
 The build before had C and lacked the replacement groups. Neither acts without a fault. A has no full-size figure by itself. In its unit test, a wave follows 8 of 500 exports instead of all.
 
-| 6,000 nodes with flows, seed 9101, one run each | Violations | End of the run, s after the fault | The valley has renumbered, s |
+| 6,000 nodes with flows, seed 9101, one run each | Violations | End of the run, s after the fault | Last renumbering of the repair, s |
 |---|--:|--:|--:|
 | Replacement groups and A | 6 | 56 | 45 to 50 |
 | The same and G, with counters that change the timing | 0 | 63 | 30 to 35 |
 | The same and G, with a later change of the repair | 8 | 64 | 38 |
 
-The routers return at 55 s, and no run reached the end of that. The spread of the last two rows is as large as the gain, and none of them has a count of undelivered packets.
+In the first two, the root lost its quorum, and all valleys renumbered. The routers return at 55 s, and no run reached the end of that. The spread of the last two rows is as large as the gain, and none of them has a count of undelivered packets.
 
 ## What stands in the way
 
@@ -74,4 +74,4 @@ The groups were behind hub 736, which had returned at 230 s. It was at 100% of i
 The hub had meanwhile moved to another level-2 group, so it connected those groups only as an identity. No simulation shows this, since none has reached that point with a saturated hub.
 
 A profile of the routers with 12 or more links, in a valley of 2,800 nodes from the fault until 7 s after the return, is flat. Iteration over trees has 7%, and no function of the daemon has over 2.3%.
-Lookups, the link layer and routing have similar shares. At the three largest hubs without a fault, receiving packets leads. A hub therefore needs fewer messages, not a faster function.
+Lookups, the link layer and routing have roughly similar shares. At the three largest hubs without a fault, receiving packets leads. A hub therefore needs fewer messages, not a faster function.
