@@ -19,6 +19,8 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [The peak reference merge with shortcuts and the short Confirm](peak-merge-third-series.md)
 - [What a merge waits for](short-confirm.md)
 - [Three valleys at the evening peak](three-valleys-at-peak.md)
+- [The routes of a merge follow a tree](merge-route-tree.md)
+- [Three faults around the drain](drain-of-a-move.md)
 
 ### Cold starts, joins and hubs
 
@@ -38,6 +40,7 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [Joins that stall](stalled-joins.md)
 - [A burst of joiners gets groups of its own](overflow-groups.md)
 - [A hub crashes while it admits its leaves](voters-of-a-filling-group.md)
+- [A late hub must not time out](late-hub-timeouts.md)
 
 ### Splits and consensus
 
@@ -47,6 +50,7 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [Deadlines of a repair and of a restart](repair-deadlines.md)
 - [Consensus: libraft or our own replica](consensus-library.md)
 - [Recovery after a stall longer than the lease](stall-recovery.md)
+- [A failed valley stays in its network](replacement-groups.md)
 
 ### Routing
 
@@ -82,6 +86,7 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [MTU black holes](mtu.md)
 - [A budget for rapid probes, and repeated interruptions](probe-budget.md)
 - [Two late links confirm the failure of a hub](confirmed-hubs.md)
+- [A merge from a crowded segment](segment-merge.md)
 
 ### Membership
 
@@ -100,6 +105,7 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [Sharing the DNS tables under overload](dns-overload.md)
 - [A busy node announces its reboot](reboot-notices.md)
 - [The targets of the directory and of the sessions](directory-targets.md)
+- [Lookups that need no daemon on the path](gateway-registry.md)
 
 ### Gateways and the edge firewall
 
@@ -144,6 +150,7 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [A fair comparison with babeld and Yggdrasil](peer-comparison.md)
 - [Measuring failover](failover-measurement.md)
 - [The replay page](replay-page.md)
+- [A stall of the lab's host overflowed a link's queue](relay-lag.md)
 
 ## Single faults
 
