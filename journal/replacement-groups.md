@@ -73,7 +73,8 @@ and a level-2 group without a coordinator attracted requests for 13 s. At the re
 | **The view says that Confirm was skipped, and the mover runs it** | Kept: `AncestorConfirmation`. It costs each such mover a wave through the parent, for 15 s after the group was placed |
 
 **The first version was a regression.** Every mover that ran Confirm also confirmed the ancestors. In the real cold start of 6,000, that included 861 first joins into moving groups and 441 nodes of merging networks.
-Their Confirm took 2.3 and 6.7 s instead of 0.3 and 0.6 s, and 174 were abandoned. Our runs had missed it, because they all began without CPU limits.
+Their Confirm took 2.3 and 6.7 s instead of 0.3 and 0.6 s, and 174 were abandoned. Those hosts were also slower, and a later control run of `9dca5f85` abandoned 52 moves too,
+so only the simulation below shows this change's share. Our earlier runs had missed it, because they all began without CPU limits.
 
 | Cold start of 1,990 nodes with CPU limits, seed 4 | `cold_start_s` |
 |---|--:|
