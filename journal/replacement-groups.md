@@ -64,6 +64,10 @@ In the second, the first new network appeared after 25 s and the absorption took
 A rehearsal with 6,000 real daemons, on hosts with up to 60% stolen time, had 2 connected founders until 40 s, and then collapsed. The replacement group's Confirm through the root did not complete in 22 s,
 and a level-2 group without a coordinator attracted requests for 13 s. At the repair limit, 150 nodes founded networks that never merged. That build also had the regression below.
 
+A second rehearsal, on 40 machines and without compression, had 13 connected founders and 115 violations, 113 of them after the return. **Replacement groups did not cause that gain.** A level-3 group of the valley
+kept its quorum and absorbed the rest over fast links, during the longer wait. The replacement at the bridge was again abandoned in Confirm, after 17 s; the root's own count ended only 47 s after the fault.
+No replacement group has thus been seen to work on real daemons. After the return, Confirm waves through that level-3 group took 9 to 40 s, and the merges of level-2 blocks waited for them.
+
 ## A mover enters a group that skipped Confirm
 
 | Option | Verdict |
@@ -91,5 +95,5 @@ The violation that started this, a leaf whose own network never had a route, is 
 |---|---|
 | No violation in the power loss | A failed root costs 25 s before the absorption begins, and that takes 13 s. Sampled walks to the old locators of the last groups fail after the checker's 30 s. We did not find out why the root's hold ran its full 10 s |
 | The same, on overloaded routers | The repair needs one Confirm through the root, which the slowest router of the whole mesh delays. The promised 60 s then make every remaining holder found a network at once. **The next step** is to give those a replacement group below their lowest working ancestor instead |
-| The return, and a third of 6,000 with Internet in 5 s | 13 s after the return, 1,060 nodes were outside the main network, and about 40 entered it a second. Blocks of level 2 spent 1 to 3 s in Commit and over 2 s in Announce. With 1,100 nodes `internet_recovery_p99_s` is 4.2. [overflow-groups.md](overflow-groups.md#what-stands-in-the-way) has the chains of small networks |
+| The return, and a third of 6,000 with Internet in 5 s | 13 s after the return, 1,060 nodes were outside the main network, and about 40 entered it a second. Blocks of level 2 spent 1 to 3 s in Commit and over 2 s in Announce; on real daemons, up to 40 s in Confirm. With 1,100 nodes `internet_recovery_p99_s` is 4.2. [overflow-groups.md](overflow-groups.md#what-stands-in-the-way) has the chains of small networks |
 | A hub with 600 leaves in 3 s; 40 MIPS; 2,000 leaves | Not worked on here. [join-backlog.md](join-backlog.md#third-round) has the measurements |
