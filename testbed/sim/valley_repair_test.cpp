@@ -56,6 +56,7 @@ class ValleyRepair : public testing::TestWithParam<std::uint64_t> {
 
 TEST_P(ValleyRepair, TheValleyStaysInItsNetworkAndOutOfTheGroupsOfTheTown) {
   std::vector<GroupIds> old_groups;
+  old_groups.reserve(kNodeCount);
   for (NodeIndex node = 0; node < kNodeCount; ++node) old_groups.push_back(get_locator(node).group_ids);
   const std::vector<NodeIndex> voters = list_valley_voters();
   mesh->apply_operation({OperationKind::kPowerOff, voters});
