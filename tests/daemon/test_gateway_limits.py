@@ -1,10 +1,17 @@
-"""Known issues of homes and gateways whose kernel tables another program changes."""
+"""Known issues of homes and gateways whose kernel tables another program or version has written."""
 
-from daemon_network import wait_until
+import os
+
+import daemon_network
+import pytest
+from daemon_network import EQUAL_COST_FLAGS, wait_until
 from edge_network import IPV4_SERVER, run_script
-from edge_traffic import UdpFlow, Uplink, get_states, start_announcing
+from edge_traffic import SERVERS, UdpFlow, Uplink, get_states, start_announcing
 from known_issues import expect_known_issue, mark_known_issue
 from test_daemon_sessions import exchange_bytes, fail_gateway_of_connections, flush_tracked_connections
+from test_gateway_choice import UNCHECKED_GATEWAY, start_town
+
+RELEASED_VENTOD = os.environ.get("VENTO_RELEASED_VENTOD")
 
 
 @mark_known_issue("a flush of the tracked connections erases the slot of the former gateway")
@@ -34,3 +41,26 @@ def test_health_check_follows_a_rule_to_a_next_hop_object(network):
     vpn.upstream.add_firewall_rule("input", "drop")
     with expect_known_issue():
         wait_until(lambda: get_states(gateway)["0.0.0.0/0"] == "no_reply", 4)
+
+
+@pytest.mark.skipif(not RELEASED_VENTOD, reason="VENTO_RELEASED_VENTOD names no ventod of 0.3.0")
+@mark_known_issue("0.3.0 does not mark the gateway of a UDP flow")
+def test_udp_flows_from_before_an_upgrade_stay_with_a_former_gateway(network, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(daemon_network, "VENTOD", RELEASED_VENTOD)
+        router, host, near_uplink, far_uplink = start_town(network, UNCHECKED_GATEWAY, EQUAL_COST_FLAGS)
+    flows = [UdpFlow(host, server) for server in SERVERS]
+    near_uplink.wait_for_flows(flows)
+    near = near_uplink.router
+    for node in (router, near, far_uplink.router):
+        node.stop_daemon()
+        node.start_daemon(*EQUAL_COST_FLAGS)
+        wait_until(lambda: node.get_report("status")["lease_remaining_s"])
+    near_uplink.wait_for_flows(flows)
+    near.start_process([*near.files.get_ventoctl_command(), "drain"])
+    wait_until(
+        lambda: [UdpFlow(host, server).query_source() for server in SERVERS]
+        == list(far_uplink.addresses.values())
+    )
+    with expect_known_issue():
+        assert [flow.query_source(2) for flow in flows] == list(near_uplink.addresses.values())
