@@ -49,6 +49,19 @@ The 100 first contacts of a peak merge of 300 + 150 nodes took 1.69, 1.83, 1.98 
 
 The wrong guess was that the small networks were the cause: 94 of the 105 requesters with both routes were in large ones.
 
+## 6,000 real daemons
+
+In one run of `bb8d914b`, which also has a faster repair, 83 flows were out 12 s after the return, against 194. The longest outage was 61 s, against 104. The registries' own share was not measured.
+
+| Their routes at that time | Flows |
+|---|--:|
+| The requester had no locator or no route back, or the owner no route | 39 |
+| Both routed, but not yet 4 s after the return | 29 |
+| Both routed in every sample from 4 s on | 15 |
+
+The last 15 are **not traced,** since the record has no directory messages. Eleven of their sources had a gateway session within 3 s, so they knew a gateway. Two guesses: the owner's registrar was one of the two gateways at 100% of their CPU,
+or an unmeasured link that looked saturated cost as much as a bridge, which makes every gateway behind it distant. Registering with two gateways would cover the first.
+
 ## What stands in the way
 
 - In the first seed, the 14 longest remaining failures all cross a bridge out of the overloaded valley. The search has to reach the bridge through the daemons, because datagrams to distant gateways would take the bridge without pacing:
