@@ -410,10 +410,10 @@ void Waves::forward_to_peers(Wave& wave, const RouteScope& scope, const Neighbor
   for (const auto& [neighbor, peer] : scope.get_peers()) {
     if (senders.contains(neighbor) || wave.neighbors.contains(neighbor)) continue;
     // A leaf that is not ready in the group forwards as before, and its first routes will have this change.
-    const bool is_new_leaf = wave.request.is_merge && peer.export_filter == ExportFilter::kNone &&
-                             !peer.is_complete &&
+    const bool is_new_leaf = skips_stubs && wave.request.is_merge &&
+                             peer.export_filter == ExportFilter::kNone && !peer.is_complete &&
                              !is_ready_member(groups_.get_summaries().at(neighbor), wave.request.group);
-    if (skips_stubs && (scope.is_stub(neighbor) || is_new_leaf)) continue;
+    if (is_new_leaf || (skips_stubs && scope.is_stub(neighbor))) continue;
     if (enqueue_request(neighbor, wave.request)) {
       wave.neighbors.insert(neighbor);
     } else {

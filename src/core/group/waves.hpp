@@ -2,7 +2,8 @@
 //
 // A wave leaves a node only after all its pending views and routes for that neighbor, and a host sends
 // packets only after updating the kernel. A completed wave therefore proves that every connected member has
-// applied what the initiator knew when it started the wave.
+// applied what the initiator knew when it started the wave. It passes RouteScope::Peer::background, and the
+// routes that a merge defers; Confirm waits for its route explicitly.
 //
 // An announcement does not wait for stubs: see is_paused.
 //

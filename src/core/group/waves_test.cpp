@@ -379,6 +379,16 @@ TEST_F(WavesTest, ANotificationSkipsANeighborThatWasInTheLargeNewNetworkFirst) {
   EXPECT_FALSE(is_skipped(50)) << "it has another path to the old network";
 }
 
+TEST_F(WavesTest, ANotificationWithTheFlagOfAMergeReachesANeighborWithoutASummary) {
+  gossip.remove_neighbor(neighbor);
+  gossip.add_neighbor(neighbor);
+  advertise_network(20);
+  advertise_network(21);
+  wave = waves.start_wave({.kind = WaveKind::kNetworkChange, .change = {20, 21}, .is_merge = true});
+  waves.poll();
+  EXPECT_EQ(waves.take_batch(neighbor).requests.size(), 1U);
+}
+
 TEST_F(WavesTest, ANodeThatCannotAdmitTheNewNetworkAnswersProvisionally) {
   advertise_network(20);
   for (NetworkId id = 100; id < 100 + kMaxRequiredNetworks; ++id)
