@@ -116,6 +116,29 @@ TEST_F(PlannerTest, ASplitRepairGetsADivisionInsteadOfAShortPath) {
   }
 }
 
+TEST_F(PlannerTest, OnlySeveralMergingGroupsGetAnOverflowGroup) {
+  constexpr Position kCapacity = 16;
+  Context large_context{context.now, {4, kCapacity, 4, 4, 4, 4}, kLease, {2}};
+  const Services large_services{large_context, daemon, groups, services.waves, relay, held_locators};
+  Membership& full_group = add_working_group(30, 2, {.network_id = 6});
+  for (Position position = 4; position < kCapacity; ++position)
+    table.slots.push_back({position, position + 1U, position + 1U, 300});
+  for (const HolderId joiner_count : {1, 2}) {
+    SlotAllocator full_allocator(large_services, full_group, table);
+    Planner full_planner(large_services, full_group, table, full_allocator);
+    for (HolderId holder = 101; holder <= 100 + joiner_count; ++holder) {
+      full_allocator.handle_request(
+          {.group = full_group.id, .holder = holder, .holder_level = 1, .grant = holder, .source = 40}, {});
+    }
+    full_planner.poll();
+    full_planner.poll();
+    relay.poll();
+    ASSERT_FALSE(sibling_requests.empty());
+    EXPECT_EQ(std::exchange(sibling_requests, {}).front().purpose,
+              joiner_count == 1 ? GroupPurpose::kDivision : GroupPurpose::kRoutedJoiners);
+  }
+}
+
 TEST_F(PlannerTest, RefusesWithoutASearchIfEveryLevelIsFull) {
   root.view.full_levels = to_level_mask(kTopLevel) | to_level_mask(kTopLevel - 1);
   add_joiners(1);
