@@ -115,7 +115,11 @@ OPEN_SEEDS = [
     (50105755, [match_unrouted_loss(33, 23, 6)], "exports end before their network is admitted"),
     (50107127, [match_stable_loss(18, 16, 2)], "a silent failure cuts only the path to an old locator"),
     (50107644, [match_stable_loss(15, 0, 47)], "a sender's new network is admitted after a drain"),
-    (50200048, [REDUNDANT_IDENTITY], "an identity's only bypass is a marginal link on standby"),
+    (
+        50200048,
+        [REDUNDANT_IDENTITY, match_unrouted_loss(16, 255, 144)],
+        "an identity's only bypass, or a starting node's only link to another network, is on standby",
+    ),
     (50200140, [match_stable_loss(34, 30, 3)], "a resumed node misses the drain of its group"),
     (50200283, [match_stable_outage(23, 4)], "two networks merge in which nodes have the same key"),
     (50200332, [DETOUR], "the checker believes a member that takes itself for a detour"),
