@@ -4,8 +4,8 @@ All figures are simulated, on seeds that no tuning had used unless marked, and w
 
 | Target | Result | State |
 |---|---|---|
-| 100 first contacts across the new bridge in 2 s | 1.95, 1.90, 1.97 at 300 + 150 nodes; one of those seeds found the fix below. 2.03 at full size (median of five seeds), against 2.06 before | Missed at full size; real daemons took 1.6 to 4.9 s ([figures](../docs/performance.md)) |
-| 1,000 in 15 s | 11.3 at 1,000 + 1,000 nodes, without CPU limits | Not shown at the peak profile |
+| 100 first contacts across the new bridge in 2 s | 1.95, 1.90, 1.97 at 300 + 150 nodes; one of those seeds found the fix below. 2.03 at full size (median of five seeds), against 2.06 before | Met by 3,700 real daemons at `d3504cb6`: 1.86, 1.47 and 1.97 s, against 1.98, 2.12 and 2.69 at `9dca5f85`. No change of the directory aimed at it, and the gain is not attributed |
+| 1,000 in 15 s | 13.8, 13.9 and 13.3 at 1,100 + 1,000 nodes with the peak profile, without a violation | Met at that size |
 | 120 local lookups a second take under 2% of the bridge | 1.5 and 1.9% | Met |
 | They do not slow those across | 1.21 and 1.21 s, against 1.36 and 0.73 without them | Within one or two retries |
 | 1,000 flows of 0.15 packets/s across the bridge | No violation at 200 + 100 nodes. Their packets take no airtime there | Met at that size |
