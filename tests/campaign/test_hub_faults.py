@@ -64,6 +64,25 @@ def test_flows_return_within_12_s_after_a_slow_hub(tmp_path):
         assert outage_s <= 12
 
 
+@mark_known_issue(
+    "the leaves of a starved hub time out before they hear of its backlog", is_intermittent=True
+)
+def test_starved_hub_returns_without_renumbering_its_leaves(tmp_path):
+    leaves = range(1, 61)
+    scenario = {
+        "nodes": [{"id": 0, "cpu_mips": 10}, *({"id": leaf} for leaf in leaves)],
+        "links": [
+            {"source": 0, "target": leaf, "delay_ms": 1 + leaf % 5, "rate_kbit": 10_000} for leaf in leaves
+        ],
+        "events": [{"at_s": 1, "op": "power_off", "nodes": [0]}, {"at_s": 11, "op": "start", "nodes": [0]}],
+        "duration_s": 56,
+        "simulator": {"unlimited_cold_start": True},
+    }
+    counts = [run_scenario(tmp_path, scenario, seed)["renumbered_count"] for seed in range(1, 13)]
+    with expect_known_issue():
+        assert max(counts) <= 1
+
+
 @mark_known_issue("no daemon keeps the slot table")
 def test_restart_of_all_daemons_renumbers_nobody(tmp_path):
     nodes = list(range(12))

@@ -374,8 +374,8 @@ Duration Liveness::get_failure_timeout() const {
   const Duration restart_time =
       is_kernel_answering() ? std::min(kRestartTimeout, kRestartTimeFactor * max_stall_time_) : 0s;
   // One poll of a late hub can outlast a stall. Its leaf has no other link, and a new adjacency adds work.
-  const bool is_hub_late =
-      stub_role_ != StubRole::kHub && is_kernel_answering() && paced_at_ + kDelayMemory > waiting_since_;
+  const bool is_hub_late = is_leaf_link() && stub_role_ != StubRole::kHub && is_kernel_answering() &&
+                           paced_at_ + kDelayMemory > waiting_since_;
   const Duration stall_time = has_exited_ ? restart_time : max_stall_time_ * (is_hub_late ? 2 : 1);
   return std::max(stall_time, kMinFailureTimeout + get_timeout_margin());
 }

@@ -134,6 +134,21 @@ TEST_P(StubLinkTest, LateHubGetsFewerProbesForAMinuteAndStillDetectsACut) {
   EXPECT_EQ(leaf.down_count, 1);
 }
 
+TEST_P(StubLinkTest, LeafWaitsTwiceAsLongForAStalledHubThatWasLate) {
+  hub.stalled_until = network.now + 500ms;
+  leaf.send_messages(Priority::kControl, 1, 50);
+  network.run_for(600ms);
+  hub.stalled_until = kNever;
+  leaf.send_messages(Priority::kControl, 1, 50);
+  const auto has_failed = [&] {
+    for (const PeerAddress& address : leaf.link->take_silent_neighbors())
+      leaf.link->report_stall(network.now, address, true);
+    return leaf.down_count > 0;
+  };
+  EXPECT_FALSE(network.run_until(18s, has_failed));
+  EXPECT_TRUE(network.run_until(3s, has_failed));
+}
+
 TEST_P(StubLinkTest, LeavesKeepTheirTokensForTheLateAnswerOfARestartedHub) {
   network.restart_host(hub);
   for (InterfaceIndex index = 100; index < 700; ++index)

@@ -119,8 +119,8 @@ bool FounderElection::poll_election() {
   boot_.distance = upstream_.rank == founder ? upstream_.distance : std::uint32_t{is_winner};
   const bool awaits_demand = is_winner && is_demand_growing();
   // A late hub has not read its neighbors' summaries yet, or delays the recovery of their network.
-  if (links_.get_retry_pace(context_.now) > 0s && neighbor_count != 1 &&
-      (summaries.empty() || !networks.empty()))
+  if (links_.get_retry_pace(context_.now) > 0s && context_.now < context_.start_time + kMaxJoinTime &&
+      neighbor_count != 1 && (summaries.empty() || !networks.empty()))
     quiet_timer_.reset();
   quiet_timer_.update(context_, !groups_.has_route_to_working_network());
   if (poll_distant_networks(networks)) return true;
