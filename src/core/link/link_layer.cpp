@@ -320,6 +320,7 @@ void LinkLayer::poll(Instant now, std::vector<Packet>& packets) {
 bool LinkLayer::has_send_backlog() const { return state_->backlog_time != kNever; }
 
 void LinkLayer::report_delay(Instant now, Duration delay) {
+  state_->now = now;
   state_->context.load_meter.record_delay(now, delay);
 }
 

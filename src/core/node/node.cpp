@@ -280,6 +280,8 @@ HostReport& Node::get_host_report() { return components_->node_reporter->get_hos
 Output Node::poll(Instant now) {
   Context& context = components_->context;
   context.now = now;
+  // The messages of the passes would otherwise be due since the latest packet, and make a hub count as late.
+  components_->links.report_delay(now, {});
   if (now - kLatePollDelay > components_->expected_poll_time) context.late_poll_time = now;
   if (now - kMinStallTime > components_->expected_poll_time) {
     components_->daemon.stall_recovery_end = now + kStallRecoveryTime;
