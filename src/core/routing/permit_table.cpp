@@ -616,6 +616,18 @@ bool PermitTable::awaits_longer_routes(const Ipv6Prefix& prefix) {
          });
 }
 
+bool PermitTable::awaits_copies(const Ipv6Prefix& prefix, const Entry& outer) {
+  const auto is_dependent = [](const Entry& entry) {
+    return entry.shares_permit && std::ranges::none_of(entry.claims, [&](const Claim& claim) {
+             return claim.rank < entry.get_lowest_permit();
+           });
+  };
+  const Duration timeout = outer.selected.peer == nullptr ? kMoveTimeout : kMaxReplacementDelay;
+  return outer.installed.peer != nullptr && outer.installed.peer->state != PeerState::kLost &&
+         has_longer_route(prefix, is_dependent) &&
+         !has_reached(std::min(outer.pending_since, context_.now) + timeout);
+}
+
 Instant PermitTable::get_wait_start(const Entry& entry, Target target, const Enclosure& enclosure) {
   // No packet needs a default hop yet, and a leaf does not switch before its permit has arrived. See
   // Waves::is_paused.
@@ -691,7 +703,7 @@ void PermitTable::approach_target(const Ipv6Prefix& prefix, Entry& entry, Target
       target.peer != nullptr
           ? entry.get_rank(*target.peer) < limit
           : target != Target{Action::kDrop} || entry.installed == target || !awaits_longer_routes(prefix);
-  if (is_permitted || is_exempt) {
+  if ((is_permitted || is_exempt) && (entry.installed == target || !awaits_copies(prefix, entry))) {
     install_target(prefix, entry, target);
     entry.is_exempt = !is_permitted;
   } else if (entry.installed.peer == nullptr) {
@@ -773,7 +785,7 @@ void PermitTable::yield_to_users(const Ipv6Prefix& prefix, Entry& entry, const P
   }
   entry.waiting_since = std::min(entry.waiting_since, context_.now);
   if (!has_reached(entry.waiting_since + kDrainTime) || awaits_longer_routes(prefix) ||
-      !has_longer_route(prefix, [](const Entry&) { return true; }))
+      awaits_copies(prefix, entry) || !has_longer_route(prefix, [](const Entry&) { return true; }))
     return;
   install_target(prefix, entry, {Action::kDrop});
   entry.is_yielding = true;

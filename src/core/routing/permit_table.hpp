@@ -308,6 +308,9 @@ class PermitTable {
   /// Returns whether the kernel forwards `prefix`, and new longer routes rely on that until they have
   /// permits.
   bool awaits_longer_routes(const Ipv6Prefix& prefix);
+  /// Returns whether `outer` must keep its next hop for a selected route with
+  /// Entry::shares_permit.
+  bool awaits_copies(const Ipv6Prefix& prefix, const Entry& outer);
   /// Returns since when a confirmation has to wait for `entry`, which approaches `target`, or kNever.
   Instant get_wait_start(const Entry& entry, Target target, const Enclosure& enclosure);
   /// Returns how long an entry that is no longer selected keeps its installed route.

@@ -423,6 +423,26 @@ TEST_F(PermitTableTest, ARenewedRouteWithoutAPermitOfItsOwnEndsWithTheEnclosingR
   EXPECT_EQ(get_next_hop(1), kDrop);
 }
 
+TEST_F(PermitTableTest, AnEnclosingRouteStaysUntilASelectedRenewedRouteHasItsOwnPermit) {
+  connect_nodes({{0, 1}, {1, 2}, {1, 3}});
+  install_path(kGroup, {1, 2}, kDrop);
+  stalled_nodes = {2};
+  select_route(2, kLocator, kLocal);
+  select_route(1, kLocator, 2);
+  // The leaf renews its exempt route when it gets a second neighbor.
+  nodes[0].hub = 1;
+  select_route(0, kLocator, 1);
+  nodes[0].hub = kNoRoute;
+  connect_nodes({{0, 4}});
+  deliver_batches();
+  install_path(kGroup, {1, 3}, kDrop);
+  EXPECT_EQ(walk_routes(0), kLocal);
+  stalled_nodes.clear();
+  deliver_batches();
+  EXPECT_EQ(walk_routes(0), kLocal);
+  EXPECT_EQ(nodes[1].kernel_routes.front().gateway, get_address(3));
+}
+
 TEST_F(PermitTableTest, ADefaultHopThatWaitsForALostNeighborBlocksNoUser) {
   connect_nodes({{0, 1}, {1, 2}, {1, 3}, {1, 4}, {4, 5}});
   install_path(kLocator, {1, 0});
