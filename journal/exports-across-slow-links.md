@@ -60,9 +60,14 @@ The build before had C and lacked the replacement groups. Neither acts without a
 
 In the first two, the root lost its quorum, and all valleys renumbered. The routers return at 55 s, and no run reached the end of that. The spread of the last two rows is as large as the gain, and none of them has a count of undelivered packets.
 
+**Real daemons,** 6,000 on 40 machines, with the replacement groups and A but without G (`bb8d914b`, one run of 270 s): 115 violations, of which 2 before the return. `2b438fd` had 1,181 in 330 s on other machines, and 41 before the return.
+That run does not separate the two changes. An earlier one on overloaded hosts, with a G that also compressed on unmeasured links, had over 10,000; [three-valleys-at-peak.md](three-valleys-at-peak.md) has both.
+
 ## What stands in the way
 
 - **The flood is still there,** on every link. A and G only keep it from delaying the repair.
+- The end of a first exchange passes the background exports too, so a new neighbor can become ready before it has them.
+- No small scenario shows the flood. Random power losses among 340 nodes with groups of 16 exported only 50 prefixes, so the directed tests are unit tests.
 - Permits have no priorities. They are offered ahead of the exports, released if the route is 0.5 s late, and requested again: 8,049 records on the bridges in 18 s, against 1,495 exports.
 - The routes to three dead gateways caused more updates on slow links than the exports: 19,500 in the first 5 s. They have no ended originations, so their paths replace each other. That cause is inferred.
 - On real daemons the bridges carried 17 to 31 kB/s of control packets, far above the pacer's rate for routing. Only urgent lookups are exempt from it.
@@ -71,7 +76,7 @@ In the first two, the root lost its quorum, and all valleys renumbered. The rout
 
 They name four new /120s whose walks end at node 1651, the coordinator of their level-2 group. The silent default hop of that build is not their cause.
 The groups were behind hub 736, which had returned at 230 s. It was at 100% of its CPU from then on, and sent only every 2 to 3 s. Its uplink ended their adjacency at 263.2 s, and 1651 removed the stale routes at 267.8 s.
-The hub had meanwhile moved to another level-2 group, so it connected those groups only as an identity. No simulation shows this, since none has reached that point with a saturated hub.
+The hub had meanwhile moved to another level-2 group, so it connected those groups only as an identity. No simulation shows this, since none has reached that point with a saturated hub. The real run of `bb8d914b` had no violation of group connectivity, although that hub was saturated again.
 
 A profile of the routers with 12 or more links, in a valley of 2,800 nodes from the fault until 7 s after the return, is flat. Iteration over trees has 7%, and no function of the daemon has over 2.3%.
 Lookups, the link layer and routing have roughly similar shares. At the three largest hubs without a fault, receiving packets leads. A hub therefore needs fewer messages, not a faster function.

@@ -93,6 +93,14 @@ Thirty half-upgraded daemons with rebooting hubs looped for 175 ms in one run on
 
 Side by side at a lower load, the half-upgraded ring looped for 28 to 35 ms, and for 11 to 17 ms with `d19d5ba`. The one loop that was read began when an upgraded node switched to an old neighbor without a query.
 
+## The copy of an enclosing route
+
+A renewal for a prefix without a route copies the enclosing one. To close a loop, that copy was later made to drop its packets when the enclosing route changes. In a merge across a filled bridge, an exempt leaf got a user and renewed its routes,
+and its hub's /80 changed before the copy's permit had crossed. That failed 2 of 200 seeds of `faults-across-filled-bridge`, and none before the change.
+
+The enclosing route now waits for a selected copy. A wait of 4 s was 0.2 s too short on a bridge of 64 kbit/s with 10% loss, so a route that would become `unreachable` waits 15 s, as it does for other longer routes.
+The first 100 of those seeds then passed, but other changes had redrawn them. The unit test fails without the rule.
+
 ## What stays
 
 | Mechanism | Why |
