@@ -30,6 +30,7 @@ One 32-core host cannot answer them. 300 daemons with the lab take about 6 cores
 8. With the new repair of a valley without quorums, the new order of exports and the [relay's lag](relay-lag.md), which violations remain among 6,000 real daemons on 32 machines, with delay and jitter?
    If none do, a run on 1,000 machines is worth its cost.
 9. What has the peak reference merge gained on real daemons? Old and new run alternately on 20 of the same machines, three times each.
+10. What does the released daemon do on two fresh seeds? Each runs on 40 machines of its own. [The answers](three-valleys-after-repairs.md) have their own entry.
 
 ## Faults of the test bed
 
