@@ -161,6 +161,8 @@ OPEN_SEEDS = [
         "a resumed hub repeats the refused joins of its planned groups",
     ),
     (93000828, [REDUNDANT_IDENTITY], "a merge into a nearly full address space takes two minutes"),
+    (94200088, [match_unrouted_loss(5, 0, 4)], "a neighbor voids the permits of a resumed daemon"),
+    (94500641, [match_unrouted_loss(15, 2, 43)], "a neighbor voids the permits of a resumed daemon"),
 ]
 # These were in regression-seeds.txt. Each has at most one violation, and returns once its cause is gone.
 REGRESSION_SEEDS = {5223110, 5223217, 93000828}
