@@ -1,12 +1,13 @@
 # What stands in the way of the routing targets
 
-Figures are **simulated** unless they say otherwise. The first table collects earlier measurements; none was repeated for it.
+Figures are **simulated** unless they say otherwise. Except for the restart, the first table collects earlier measurements, and none was repeated for it.
 
 ## Missed targets
 
 | Target | Measured | Obstacle |
 |---|---|---|
 | No loop in any campaign kind | About 1 seed in 200 had one, of up to 2.3 s, before two causes were fixed | The rest follow a reboot. A rebooted router does not know its former users, and a user cannot tell a reboot from a stall. That needs the [ingress fence](withdrawn-routes.md#open-in-order) |
+| A clean restart loses no packet | `RollingRestart` fails in 2 of 400 seeds, and in 1 with `9dca5f85`. The one traced, the random mesh with seed 4, has no route for 5 ms | On links with 15% loss, the neighbors suspect the stopped daemon, and its group has no owner. One reaches it only by the /120, which turns `unreachable` just before the new daemon's /128 arrives. Why it kept no earlier /128 is not traced |
 | No more undelivered packets than 0.3.0 | Flapping carriers: 8, 19, 15 against 3, 15, 14 | Each detour waits a round trip for its permit. A node would have to keep its second-best neighbor's offer |
 | No violation while links stall | None in 200 nodes with stalls of 4 s; 14 in nine seeds of [stalled regions](silent-default-hop.md) | Those are not traced |
 | Failover in 70 ms, and at worst 200 ms | Hubs: 80 to 120 ms, at worst 0.91 s. Real daemons: 0.09 to 0.33 s for cuts | [Detection, the second hint and the permits](confirmed-hubs.md#what-stands-in-the-way-of-70-ms) add up to 75 ms or more. The tail is a [default hop to the dead hub](silent-default-hop.md), whose quicker change broke stalled regions |
