@@ -68,6 +68,23 @@ A second rehearsal, on 40 machines and without compression, had 13 connected fou
 kept its quorum and absorbed the rest over fast links, during the longer wait. The replacement at the bridge was again abandoned in Confirm, after 17 s; the root's own count ended only 47 s after the fault.
 No replacement group has thus been seen to work on real daemons. After the return, Confirm waves through that level-3 group took 9 to 40 s, and the merges of level-2 blocks waited for them.
 
+The fresh seed 9501, with real daemons at `d11a6ee3`, collapsed. The root failed, and a valley founded the next network after 21 s. One replacement group was abandoned after 34 s in Confirm,
+and the other was still in it after 29 s. 347 connected nodes founded networks at the repair limit. **At this load the mechanism does not work,** because no wave through the root completes.
+While the old root was failing, each border node also repeated its refused request about five times a second, since `ReplacementGroups` has no backoff of its own.
+
+## Three hubs return on links of 256 kbit/s
+
+1,000 nodes without flows, and a cold start without CPU limits. The hubs return after 45 s, and the run ends 25 s later.
+
+| | `reachable_s` | `settled_s` | Violations |
+|---|--:|--:|--:|
+| Seed 9721, before | Never; 86 networks at the end | | 2 |
+| The same, `d11a6ee3` | 4.4 | 13.1 | 2 |
+| Seeds 9721 and 9722, a few commits earlier | 2.8, 2.2 | 5.4, 5.3 | 0, 0 |
+
+The violations are sampled walks 31 to 38 s after the power loss. Nothing here was aimed at this case, and we have not separated the changes; the compression of slow links is the likeliest cause of the gain.
+The earlier 8.3 s for seed 9721 came from another build. The scenario with flows, which took 28 s, was not run again.
+
 ## A mover enters a group that skipped Confirm
 
 | Option | Verdict |
