@@ -61,7 +61,7 @@ The build before had C and lacked the replacement groups. Neither acts without a
 In the first two, the root lost its quorum, and all valleys renumbered. The routers return at 55 s, and no run reached the end of that. The spread of the last two rows is as large as the gain, and none of them has a count of undelivered packets.
 
 **Real daemons,** 6,000 on 40 machines, with the replacement groups and A but without G (`bb8d914b`, one run of 270 s): 115 violations, of which 2 before the return. `2b438fd` had 1,181 in 330 s on other machines, and 41 before the return.
-That run does not separate the two changes, and **it did not repeat:** with G and another seed (`d11a6ee3`, 9501), 347 connected nodes founded networks, and 478 remained 75 s after the return. An earlier one on overloaded hosts, with a G that also compressed on unmeasured links, had over 10,000. Both of those bad runs had G, so it is not cleared: it lets more route updates reach routers whose CPU is the limit.
+That run does not separate the two changes, and **it did not repeat:** with G and another seed (`d11a6ee3`, 9501), 347 connected nodes founded networks, and 478 remained 75 s after the return. An earlier one on overloaded hosts, with a G that also compressed on unmeasured links, had over 10,000. Both of those bad runs had G, so it is not cleared: it lets more route updates reach routers whose CPU is the limit. Against that, the cold start of seed 9501 had founded 148 networks within 10 s, while its bridge carried only 6 kB/s.
 
 ## What stands in the way
 
