@@ -55,6 +55,7 @@ def match_smaller_part(larger_size):
 
 # The seed, the patterns of the violations that it has shown, and the known issue.
 OPEN_SEEDS = [
+    (18, [match_unrouted_loss(4, 8, 98)], "a node that founds a network puts its only link on standby"),
     (
         416,
         [match_unrouted_loss(11, 7, 50)],
