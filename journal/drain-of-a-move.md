@@ -23,7 +23,7 @@ All runs are **simulated**.
 | Cost | A correspondent that dies within 10 s of a query can delay a drain by 8 s instead of 1.5 s, as a routed one already did |
 | Test | `ResolverTest.CorrespondentWithoutARouteDelaysTheDrainOnlyAfterARecentQuery`, and the replay |
 | After | No such loss under 120 timings; it was 1 of 40. One of the 120 has an outage of over 12 s across that link, which is not traced |
-| Remains | A correspondent that has neither queried nor got an update through for 10 s |
+| Remains | A correspondent that has neither queried nor got an update through for 10 s. At `d11a6ee3` the seed fails again under 2 of 40 timings, for another reason: a node that has just founded a network puts its only link, the lossy one, on standby. That is a known issue, and the seed is an open replay again |
 
 ## A locator expired before the daemon reported its identity
 

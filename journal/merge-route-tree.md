@@ -1,6 +1,8 @@
 # The routes of a merge follow a tree
 
-This continues [short-confirm.md](short-confirm.md). All figures are **simulated**, one run each.
+This continues [short-confirm.md](short-confirm.md). All figures are **simulated**, one run each, unless they say otherwise.
+
+**The released merge takes 1.21 s, and is slower than with the short Confirm (1.10 s).** The changes below shorten Announce and the tail, but the full Confirm costs more. The gain in the abridged scenario did not hold in [the whole one](#the-unabridged-scenario).
 
 ## Method
 
@@ -44,6 +46,25 @@ No run had a violation or an undelivered packet. **The target of 1.0 s is missed
 Ten runs of 300 + 280 nodes with the new build had no violation: six in which the village's largest hub loses power during the move, and four with a cut of the bridge.
 Four of the six settled after 1.4 to 2.0 s. Two took 13 and 15 s, like the runs without a quorum and with a repaired group in [short-confirm.md](short-confirm.md#what-stands-in-the-way); they were not traced.
 
+## The unabridged scenario
+
+`generate merge --load-profile peak --duration-s 25.5`, fresh seeds 10201 to 10205, with `--unlimited-cold-start`. Both builds had link-time optimization, and no run had a violation or an undelivered packet.
+
+| | `9dca5f8`, with the short Confirm | Median | `d11a6ee3` | Median | Target |
+|---|---|--:|---|--:|--:|
+| `main_reachable_s` | 0.24, 0.39, 0.24, 0.21, 0.24 | 0.24 | 0.20, 0.22, 0.22, 0.24, 0.23 | 0.22 | 0.3 |
+| Announce lasts | 0.39, 0.33, 0.41, 0.43, 0.36 | 0.39 | 0.38, 0.27, 0.30, 0.35, 0.34 | 0.34 | |
+| Confirm ends later by | 0.04, 0, 0, 0, 0 | 0 | 0, 0.22, 0.23, 0.26, 0.15 | 0.22 | |
+| From 90% to the last node | 0.05, 0.13, 0.05, 0.10, 0.11 | 0.10 | 0.08, 0.05, 0.05, 0.02, 0.07 | 0.05 | |
+| `main_settled_s` | 1.16, 1.06, 1.10, 1.14, 1.00 | **1.10** | 1.09, 1.21, 1.22, 1.25, 1.07 | **1.21** | 1.0 |
+| Last old locator removed, s | 3.8, 3.5, 3.6, 4.0, 3.5 | 3.6 | 4.2, 3.9, 3.7, 4.0, 4.0 | 4.0 | 4 |
+| 100 first contacts, s | 1.85, 2.43, 2.04, 2.39, 2.12 | 2.12 | 2.17, 1.73, 2.18, 1.94, 2.03 | 2.03 | 2 |
+
+So the short Confirm did gain time on these seeds, unlike on 9201 to 9205. Without the wait for Confirm, the new build would settle after 0.93 to 1.09 s, with a median of 0.99.
+The full Confirm without changes 1 to 5 was not run here, so their gain in this scenario rests on the rows for Announce and the last node. The old locators go 0.1 to 0.5 s later; the deferred routes, which flood 2 s after the attachment, may add to that.
+
+One merge of 44 + 40 **real daemons,** half of them 0.3.0, had no violation and lost no packet. It settled after 3.5 s on a host whose CPU was saturated.
+
 ## What failed
 
 | Attempt | Result |
@@ -55,9 +76,18 @@ A wrong guess was that the border node waits a round trip of the bridge for thos
 
 ## What stands in the way
 
-- **Confirm,** which ends last in four of the five seeds, 50 to 320 ms after Announce. It crosses the bridge twice, and the town's largest hub is still reading the routes of its new root: 890 messages with 1,720 routes until 0.59 s in seed 10101.
+- **Confirm,** which ends last in eight of the ten seeds, 50 to 320 ms after Announce. It crosses the bridge twice, and the town's largest hub is still reading the routes of its new root: 890 messages with 1,720 routes until 0.59 s in seed 10101.
 - **The grant and its routes,** 0.41 to 0.50 s of the 1.07 s. The limit of the whole merge is 0.55 s.
 - **The flood of the switch,** 0.12 to 0.18 s. A hub sends each leaf the destination's ten routes with it, of which seven lead to voters.
 
 The next step is a Confirm through all members that the border node starts when it relays the grant, about 0.1 s before the view returns to it. That keeps the guarantee. The route that it originates
 must end with the grant, not after a fixed time: in `mixed` seed 92003294 the earlier one outlived the slot, and dropped the packets of its next holder.
+
+## The other targets
+
+| Target | State | What stands in the way |
+|---|---|---|
+| A hub of the village loses power: 1 and 4 s | In six runs of 580 nodes, routes returned after 0.2 to 1.3 s, and once after 15 s. Four settled within 2 s | A part without the quorum waits for the end of its adjacencies and the hold, since a paused hub looks the same |
+| The acceptance cases at peak | `--nodes 300 --quick`, seed 10221: 21 cases ran before the time ended, and 14 were met. None had a violation | Four miss the stretch (1.36 to 1.58, against 1.25), one the share of identities (7.7%, against 5), and `nearly-full-surge` settled after 14 s, against 10. `exhaustion` reported none of its 6 refusals. None is traced, and the light profile was not run beside them |
+| 28,000 + 12,000 nodes | Not run | 3,700 nodes take the simulator 220 CPU seconds for 10 simulated seconds, so it needs at least 40 minutes of CPU time and 8 GB |
+| The larger real graphs | Not run | |
