@@ -5,8 +5,8 @@ import os
 import daemon_network
 import pytest
 from daemon_network import EQUAL_COST_FLAGS, wait_until
-from edge_network import IPV4_SERVER, run_script
-from edge_traffic import SERVERS, UdpFlow, Uplink, get_states, start_announcing
+from edge_network import IPV4_SERVER, SERVER, get_stable_address, run_script
+from edge_traffic import SERVERS, UdpFlow, Uplink, get_states, repeat_in_background, start_announcing
 from known_issues import expect_known_issue, mark_known_issue
 from test_daemon_sessions import exchange_bytes, fail_gateway_of_connections, flush_tracked_connections
 from test_gateway_choice import UNCHECKED_GATEWAY, start_town
@@ -64,3 +64,25 @@ def test_udp_flows_from_before_an_upgrade_stay_with_a_former_gateway(network, mo
     )
     with expect_known_issue():
         assert [flow.query_source(2) for flow in flows] == list(near_uplink.addresses.values())
+
+
+@mark_known_issue("an IPv6 UDP flow from before the first session has no gateway", is_intermittent=True)
+def test_udp_flow_that_runs_during_the_start_stays_with_a_former_gateway(network):
+    router, host, near_uplink, far_uplink = start_town(network, UNCHECKED_GATEWAY, EQUAL_COST_FLAGS)
+    router.stop_daemon()
+    run_script(
+        router, "nft flush ruleset", "ip link delete vento-stable", "ip -6 route flush table all proto 120"
+    )
+    flush_tracked_connections(router)
+    flow = UdpFlow(host, SERVER)
+    with repeat_in_background(lambda: flow.query_source(0.01)):
+        router.start_daemon(*EQUAL_COST_FLAGS)
+        gateway = wait_until(lambda: router.get_report("status")["ipv6_gateway"])
+    former, better = sorted(
+        (near_uplink, far_uplink), key=lambda uplink: get_stable_address(uplink.router) != gateway
+    )
+    former.wait_for_flows([flow])
+    former.router.start_process([*former.router.files.get_ventoctl_command(), "drain"])
+    wait_until(lambda: UdpFlow(host, SERVER).query_source() == better.addresses[SERVER], 15)
+    with expect_known_issue():
+        assert flow.query_source(2) == former.addresses[SERVER]
