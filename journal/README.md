@@ -21,6 +21,7 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [Three valleys at the evening peak](three-valleys-at-peak.md)
 - [The routes of a merge follow a tree](merge-route-tree.md)
 - [Three faults around the drain](drain-of-a-move.md)
+- [The peak reference merge with the full Confirm and the route tree](peak-merge-fourth-series.md)
 
 ### Cold starts, joins and hubs
 
@@ -41,6 +42,7 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [A burst of joiners gets groups of its own](overflow-groups.md)
 - [A hub crashes while it admits its leaves](voters-of-a-filling-group.md)
 - [A late hub must not time out](late-hub-timeouts.md)
+- [The targets of hubs and failover](hub-targets.md)
 
 ### Splits and consensus
 
@@ -67,6 +69,7 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [Loops in a half-upgraded mesh, and after a reboot](mixed-version-loops.md)
 - [The exports of a valley without an owner](exports-across-slow-links.md)
 - [A default hop to a silent neighbor](silent-default-hop.md)
+- [What stands in the way of the routing targets](routing-targets.md)
 
 ### Links
 
@@ -151,6 +154,8 @@ An entry describes the code of its date. [The manual](../README.md#documentation
 - [Measuring failover](failover-measurement.md)
 - [The replay page](replay-page.md)
 - [A stall of the lab's host overflowed a link's queue](relay-lag.md)
+- [The final independent check](final-check.md)
+- [Three valleys with replacement groups and gateway registries](three-valleys-after-repairs.md)
 
 ## Single faults
 
