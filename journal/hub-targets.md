@@ -8,7 +8,7 @@ Figures are of `d11a6ee3` unless they name another entry, and (s) means simulate
 |---|--:|---|---|
 | 150; 300 busy leaves | 4%; 8% | 3.3%; 5.7%, [earlier](stub-links.md), with estimated forwarding subtracted | Met on links. On sectors only user space was counted |
 | A request and its reply, instructions | 55,000 | 61,000 to 66,000, [earlier](stub-links.md) | The kernel takes 42,000 to 45,000, against 31,000 for a program that only answers |
-| 600 leaves return after 70 s; 400 s | 3 s | 2.95, 2.97, 2.96; 2.86 (s) | Met. The first was 2.9 s before today's changes too |
+| 600 leaves return after 70 s; 400 s | 3 s | 2.95, 2.97, 2.96; 2.86 (s) | Met. The first was 2.9 s before these changes too |
 | After 10 s | 3 s | 4.0, 4.4, 3.8 (s); 4.8 before, with another seed | Each election and quorum round crosses the hub, between rounds to all leaves of 0.3 s each |
 | Its peak RSS | 8 MiB | 11.7 to 15.1 MiB, [earlier](join-backlog.md) | 7 MiB are anonymous memory. The heap is not profiled since |
 | With 40 MIPS | 30 s | 125 and 570 networks after 60 s, for outages of 10 and 70 s (s); 601 before | [A round takes 7 to 10 s](late-hub-timeouts.md#what-stands-in-the-way-of-600-leaves-at-40-mips), and the leaves time out before the first |
