@@ -31,6 +31,7 @@ One 32-core host cannot answer them. 300 daemons with the lab take about 6 cores
    If none do, a run on 1,000 machines is worth its cost.
 9. What has the peak reference merge gained on real daemons? Old and new run alternately on 20 of the same machines, three times each.
 10. What does the released daemon do on two fresh seeds? Each runs on 40 machines of its own. [The answers](three-valleys-after-repairs.md) have their own entry.
+11. Both fresh seeds did far worse on `d11a6ee3` than seed 9101 on `bb8d914b`. Is that the seed or the build? Seed 9101 on `d11a6ee3` decides whether the last commits are reverted.
 
 ## Faults of the test bed
 
