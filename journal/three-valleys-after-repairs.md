@@ -5,7 +5,7 @@ All runs had 6,000 real daemons, 270 s of scenario, a round trip of 5 ms with 4 
 
 ## Decision: no run on 1,000 machines
 
-The rule was to go there only after a clean run on a few dozen machines. The merges, the crowd and the partition became clean. The return of the 570 routers did not, for reasons inside the daemon,
+The rule was to go there only after a clean run on a few dozen machines. In the best run the merges, the crowd and the partition were clean. The return of the 570 routers was clean in none,
 so 1,000 machines would have shown the same violations for about 550 core-hours.
 
 ## Two rehearsals of seed 9101
@@ -42,6 +42,23 @@ Two minutes later `bb8d914b` took 21.9 s on the same machines. A real cold start
 | 3 | 50 s after the power loss; 40 s after the return | The walk to a small new network has no route |
 
 The overflows are 33,000 flow packets in the 30 s after the return, two thirds of them with lags under 100 ms, so most are overloads and not stalls. Why routes put that much traffic on those links is not traced.
+
+## The released daemon on fresh seeds
+
+[The manual](../docs/performance.md#the-whole-mesh) has the figures of `d11a6ee3`. **The gain of seed 9101, for which the repairs were written, did not repeat.**
+
+| | 9501 | 9502 |
+|---|---|---|
+| Violations | 3,354 | 2,612 |
+| Before the power loss | 47, mostly of a cold start that abandoned over 100 moves | 85 unanswered mover probes, all with routes |
+| The root | No replacement group got a slot in it, and a level-3 group of another valley founded a new network after 26 s | Closed after 45 s |
+| Connected nodes that founded a network during the outage | 348 | 217 |
+| Routers with seconds above 90% of their CPU; the longest, s | 124; 144 | 112; 137 |
+| `lag_admissions`; late probe answers | 40,077; 3,409 | 109,367; 6,238 |
+
+The hosts were slower than in the good rehearsal: the longest delay between them was 3 s instead of 0.6 s. About a fifth of the first seed's violations and two fifths of the second's are mover probes
+along working routes, which late answers may explain. They do not explain the hundreds of networks. In seed 9502, the receive buffer of one relay overflowed, which ended that shard; whether its new
+schedule of airtime contributed is not known. Neither run is traced further.
 
 ## Where the time goes
 
