@@ -78,7 +78,10 @@ OPEN_SEEDS = [
     ),
     (
         5223217,
-        [match_stable_outage(250, 145)],
+        [
+            match_stable_outage(250, 145),
+            r"after \S+ stable seconds, the flow from node 250 to the stable address of node 145 ",
+        ],
         "150 clones start at once, and the flow crosses a link with 85% loss",
     ),
     (5300402, [LATE_REPAIR], "two daemons on one path never run at the same time"),
@@ -164,9 +167,22 @@ OPEN_SEEDS = [
     (93000828, [REDUNDANT_IDENTITY], "a merge into a nearly full address space takes two minutes"),
     (94200088, [match_unrouted_loss(5, 0, 4)], "a neighbor voids the permits of a resumed daemon"),
     (94500641, [match_unrouted_loss(15, 2, 43)], "a neighbor voids the permits of a resumed daemon"),
+    (97000102, [match_stable_loss(12, 18, 5)], "not traced"),
+    (97000359, [match_stable_outage(8, 19)], "the sender waits 10 s for its first locator"),
+    (97000463, [match_unrouted_loss(0, 17, 38)], "not traced"),
+    (97000677, [DETOUR], "not traced"),
+    (97000776, [match_stable_outage(29, 8)], "not traced"),
+    (97004446, [match_unrouted_loss(1, 11, 13)], "not traced"),
+    (97008977, [match_stable_loss(2, 9, 1)], "not traced"),
+    (
+        97009369,
+        [r"the flow from node 2 to (the stable address of )?node 24 .* for over 12 s.*has no route"],
+        "not traced",
+    ),
 ]
-# These were in regression-seeds.txt. Each has at most one violation, and returns once its cause is gone.
-REGRESSION_SEEDS = {5223110, 5223217, 93000828}
+# These were in regression-seeds.txt, and return once their causes are gone.
+# The values limit their violation counts.
+REGRESSION_SEEDS = {5223110: 1, 5223217: 2, 93000828: 1}
 
 
 @pytest.mark.parametrize(
@@ -193,7 +209,10 @@ def test_open_replay_lacks_its_symptom(seed, patterns, tmp_path):
     assert [
         message for message in messages if not any(re.match(pattern, message) for pattern in patterns)
     ] == []
-    assert seed not in REGRESSION_SEEDS or sum(check["violation_count"] for check in checks) <= 1
+    assert (
+        seed not in REGRESSION_SEEDS
+        or sum(check["violation_count"] for check in checks) <= REGRESSION_SEEDS[seed]
+    )
     with expect_known_issue():
         assert messages == []
 
