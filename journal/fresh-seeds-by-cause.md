@@ -63,7 +63,7 @@ We had landed it after four of the seven kinds, without the scenarios. The enclo
 | `move-restarts` | 1,000 | 3 | 86 | 4; 0.24 s |
 | `failed-removals` | 1,000 | 0 | 50 | 2; 0.06 s |
 
-Of the first 500 `radio` seeds, 97000125 and 97000495 failed `traffic_continuity`; they have no replay in the tests. The rest of that kind, `gateways` and `slow-cpus` had not run when this was written. The loops are not traced.
+Of the first 500 `radio` seeds, 97000125 and 97000495 failed `traffic_continuity`; both are open replays, and not traced. The rest of that kind, `gateways` and `slow-cpus` had not run when this was written. The loops are not traced.
 The eight failures of the table are open replays. In 97000359 the sender waited 10 s for its first locator; the others are not traced. Only the replay of 97000776 also fails at `9dca5f8`, which proves little, since a replay's timing fits one build.
 
 The replay of `radio` 5223217 got worse: its flow is out for over 30 s, which is a second violation, and its test now accepts that. We could not tell a regression from another timing. Three timings on each of `d11a6ee3` and `9dca5f8` did not finish within 170 s on the busy host.

@@ -168,6 +168,8 @@ OPEN_SEEDS = [
     (94200088, [match_unrouted_loss(5, 0, 4)], "a neighbor voids the permits of a resumed daemon"),
     (94500641, [match_unrouted_loss(15, 2, 43)], "a neighbor voids the permits of a resumed daemon"),
     (97000102, [match_stable_loss(12, 18, 5)], "not traced"),
+    (97000125, [match_stable_outage(17, 5)], "not traced"),
+    (97000495, [match_unrouted_loss(0, 4, 30)], "not traced"),
     (97000359, [match_stable_outage(8, 19)], "the sender waits 10 s for its first locator"),
     (97000463, [match_unrouted_loss(0, 17, 38)], "not traced"),
     (97000677, [DETOUR], "not traced"),
