@@ -24,7 +24,7 @@ Figures are of `d11a6ee3` unless they name another entry, and (s) means simulate
 | The same three, one other seed each, before the last two fixes | 2.0; 1.4; 1.1 | **Two in the third.** In the one that we read, a flow to a stable address was out for over 12 s after the power loss, with a routed locator. Not traced |
 
 `tests/mesh/test_starved_hub.py` passed **17 of 20** runs, three at a time. The three failures were among the first nine, while the host's load rose to 270 on 32 cores, and their output was not kept.
-The last 11 passed at a load of 100 to 250. A run of 20 on an idle host is missing.
+The last 11 passed at a load of 100 to 250. A second series of the same build, five at a time and beside a campaign at idle priority, passed **20 of 20** in 26 to 39 s each.
 
 The [layer 2 loop](late-hub-timeouts.md#a-layer-2-loop) has no result for this build. Its one run was stopped after 160 s, with every process on its two cores runnable and starved, including `ping`.
 
