@@ -43,7 +43,7 @@ Two minutes later `bb8d914b` took 21.9 s on the same machines. A real cold start
 
 The overflows are 33,000 flow packets in the 30 s after the return, two thirds of them with lags under 100 ms, so most are overloads and not stalls. Why routes put that much traffic on those links is not traced.
 
-## The released daemon on fresh seeds
+## `d11a6ee3` on fresh seeds
 
 [The manual](../docs/performance.md#the-whole-mesh) has the figures of `d11a6ee3`. **The gain of seed 9101, for which the repairs were written, did not repeat.**
 
@@ -59,6 +59,23 @@ The overflows are 33,000 flow packets in the 30 s after the return, two thirds o
 The hosts were slower than in the good rehearsal: the longest delay between them was 3 s instead of 0.6 s. About a fifth of the first seed's violations and two fifths of the second's are mover probes
 along working routes, which late answers may explain. They do not explain the hundreds of networks. In seed 9502, the receive buffer of one relay overflowed, which ended that shard; whether its new
 schedule of airtime contributed is not known. Neither run is traced further.
+
+## Seed or build
+
+Seed 9101 then ran on `d11a6ee3`, on the healthiest hosts of all these runs: 3% stolen time at the median and 27% at worst. It had no violation before the power loss. Then the root was lost,
+371 connected nodes founded networks, and the mesh stalled as with the fresh seeds. So the cause is neither the seed nor the hosts.
+
+| Run | [Compression](exports-across-slow-links.md) | Root | Networks 30 s after the return | At the end of the trace, 80 s after it |
+|---|---|---|--:|--:|
+| `2b438fd`, 9101 | No | Lost | 82 | 41 |
+| `bb8d914b`, 9101 | No | Survived | 59 | 13 |
+| `f0344968`, 9101 | An early form | Lost | Not counted | 452, after 75 s |
+| `d11a6ee3`, 9101, 9501 and 9502 | Yes | Lost | 603, 587, 565 | 532, 478, 310 |
+
+**`d11a6ee3` absorbs small networks far more slowly than `2b438fd`.** All four runs with the compression stalled, and neither without it, so it was reverted afterwards. That is no proof:
+those four also lost the root, so a lost root together with another change since `2b438fd` fits as well.
+
+Open question, which needs 40 machines: does the revert remove the stall?
 
 ## Where the time goes
 
