@@ -169,7 +169,7 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   if (fields.is_probe || !fields.segments.empty())
     repeat_timer_.record_acknowledgment_request(!fields.segments.empty() || !liveness_.is_on_standby());
   has_been_slow_ |= is_slow() && !liveness_.is_paced();
-  is_compact_ |= has_been_slow_ || is_backlogged_at_low_rate(now);
+  is_compact_ |= has_been_slow_ || is_segment_backlogged(now);
 
   const StreamReceiver::MessageHandler handle_message = [this](Priority priority, ByteSpan message) {
     if (has_stream_error_) return;
@@ -334,13 +334,11 @@ bool Channel::is_slow() const {
          (quality_.get_min_round_trip() >= kMinSlowRoundTrip || has_had_user_traffic());
 }
 
-bool Channel::is_backlogged_at_low_rate(Instant now) const {
-  if (get_capacity() > kDefaultCapacity || pacer_.get_release_time(Priority::kDirectory) <= now) return false;
-  // The long round trip of an unmeasured link may come from a host that has no processor time to spare.
-  if (!is_shared()) return get_link_rate() != 0 && has_low_rate();
+bool Channel::is_segment_backlogged(Instant now) const {
   const bool is_rate_known = policy_.configured_capacity != 0 || policy_.trials.capacity != 0;
-  return policy_.share_count <= kMaxCompressingNeighborCount && is_rate_known &&
-         pacer_.get_rate() == kMinRate;
+  return is_shared() && policy_.share_count <= kMaxCompressingNeighborCount && is_rate_known &&
+         get_capacity() <= kDefaultCapacity && pacer_.get_rate() == kMinRate &&
+         pacer_.get_release_time(Priority::kDirectory) > now;
 }
 
 void Channel::update_pacer(Instant now) {
@@ -423,7 +421,7 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
   // Without user traffic, a long round trip more likely comes from a host that has no processor time to
   // spare.
   batch.compresses_messages =
-      is_compact_ && ((is_slow() && has_had_user_traffic()) || is_backlogged_at_low_rate(now));
+      is_compact_ && ((is_slow() && has_had_user_traffic()) || is_segment_backlogged(now));
   if (is_limited || (is_compact_ && quality_.get_congestion_delay() > kLongQueueDelay)) {
     batch.max_segment_size = get_small_data_size();
   }

@@ -139,9 +139,8 @@ class Channel {
   [[nodiscard]] std::int64_t get_inherited_rate() const;
   void update_load(Instant now);
   [[nodiscard]] bool may_be_fast() const;
-  /// Returns whether this channel has used up half of its budget on a slow link, or of its minimum share of a
-  /// slow segment.
-  [[nodiscard]] bool is_backlogged_at_low_rate(Instant now) const;
+  /// Returns whether this channel has used up its minimum share of a slow segment.
+  [[nodiscard]] bool is_segment_backlogged(Instant now) const;
   void detect_stall(Instant now);
   void update_pacer(Instant now);
   [[nodiscard]] std::int64_t get_capacity() const;

@@ -226,8 +226,7 @@ TEST(ChannelScenarioTest, BackloggedPrioritiesShareTheRate) {
   Network network(1, kBridge);
   ASSERT_TRUE(network.wait_for_adjacency());
   network.left.send_messages(Priority::kControl, 5000, 100);
-  std::generate_n(back_inserter(network.left.messages_to_produce), 5000,
-                  [&] { return draw_message(network.left.message_random, 100); });
+  network.left.messages_to_produce.assign(5000, Bytes(100));
   network.left.link->request_transmission(network.left.neighbor);
   network.left.send_messages(Priority::kDirectory, 5000, 100);
   ASSERT_TRUE(network.wait_for_messages(network.right, Priority::kControl, 4000, 10min));
@@ -266,8 +265,7 @@ TEST(ChannelScenarioTest, CoalescesQueuedAndProducedMessages) {
 TEST(ChannelScenarioTest, ProducesMessagesOnlyWhenTheyCanBeSent) {
   Network network(1, {.rate_kbit = 256});
   ASSERT_TRUE(network.wait_for_adjacency());
-  std::generate_n(back_inserter(network.left.messages_to_produce), 100,
-                  [&] { return draw_message(network.left.message_random, 1000); });
+  network.left.messages_to_produce.assign(100, Bytes(1000));
   network.left.link->request_transmission(network.left.neighbor);
   ASSERT_TRUE(network.wait_for_messages(network.right, Priority::kRouting, 50, 1min));
   EXPECT_GE(network.left.messages_to_produce.size(), 48U);

@@ -134,19 +134,6 @@ TEST(CongestionScenarioTest, BacklogOnASlowSegmentIsCompressed) {
   EXPECT_LT(count_sent_bytes(network.left), 40U * 500 / 2);
 }
 
-TEST(CongestionScenarioTest, BacklogOnASlowBridgeWithoutAQueueIsCompressed) {
-  Network network(1, {.delay = 20ms, .rate_kbit = 256});
-  network.run_for(30s);
-  std::vector expected(200, draw_message(network.random, 500));
-  for (Bytes& message : expected) {
-    ++message[network.random.draw_below(message.size())];
-    network.left.link->send_message(network.left.neighbor, Priority::kRouting, message);
-  }
-  // The pacer would take 28 s for the uncompressed messages.
-  EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kRouting, expected.size(), 3s));
-  EXPECT_EQ(network.right.messages[Priority::kRouting], expected);
-}
-
 TEST(CongestionScenarioTest, RejectsCompactPacketsOfAnEarlierSession) {
   Network network(1, {.delay = 100ms});
   network.run_for(5s);
