@@ -20,7 +20,7 @@ and 400 exports take 20 s. The channel could compress, but did so only once its 
 | D. A part with most children exports the group | Not built. Dead children count against every part |
 | E. The parts of a group without a quorum elect a provisional owner | Not built. See below |
 | F. A limit on the exports of a slow link | It breaks reachability |
-| G. **A backlogged slow link compresses** | Kept. It takes three lines, and serves every kind of route. It needs a measured rate, since a stalled host looks like a slow link, and the pacer protects that host |
+| G. **A backlogged slow link compresses** | Built in `a285348f`, and reverted, because [all four full-size runs with it stalled](three-valleys-after-repairs.md). It takes three lines, and serves every kind of route. It needs a measured rate, since a stalled host looks like a slow link, and the pacer protects that host |
 
 **E** would have halved the locators. In the second real run, 382 were exported, and the largest parts of their level-1 groups had about 180 of them. The valley itself was one part of 1,233 nodes and one of 6, so E would also have kept them off the bridges there.
 But the election takes as long as the flood. Either each failover waits for it, or the exports are flooded and then withdrawn. It does nothing for a valley whose level-2 groups are children of the root.
