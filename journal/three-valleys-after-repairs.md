@@ -62,7 +62,7 @@ schedule of airtime contributed is not known. Neither run is traced further.
 
 ## Seed or build
 
-Seed 9101 then ran on `d11a6ee3`, on the healthiest hosts of all these runs: 3% stolen time at the median and 27% at worst. It had no violation before the power loss. Then the root was lost,
+Seed 9101 then ran on `d11a6ee3`, on the healthiest hosts of all these runs: 3% stolen time at the median and 27% at worst. It had one violation before the power loss. Then the root was lost,
 371 connected nodes founded networks, and the mesh stalled as with the fresh seeds. So the cause is neither the seed nor the hosts.
 
 | Run | [Compression](exports-across-slow-links.md) | Root | Networks 30 s after the return | At the end of the trace, 80 s after it |
@@ -100,3 +100,8 @@ State files were in memory, so no node spent time on disk. The return's figures 
 
 The mean router waits for nine tenths of the time, and about a hundred do all the work. 95 routers spent seconds above 90% of their CPU, ten of them 60 to 108 s, and half of those ten have only 13 to 30 links.
 From 20 s after the power loss to the end, the busier direction of each bridge carried 13 to 31 of its 32 kB/s as control traffic. Lookups and every wave through the root cross those routers and bridges.
+
+## The revert was no cure
+
+`ac72770d`, which lacks the compression, ran seed 9501 once on 40 machines. It lost the root too, and had 343 networks 75 s after the return. Of its 9,684 violations, 7,274 are mover probes along working routes;
+one host stalled for 6 s. No address was duplicated, and the longest loop lasted 185 ms. Blaming the compression was a wrong guess. The next step is to force the loss of the root, and to bisect from `2b438fd` to `f0344968`.

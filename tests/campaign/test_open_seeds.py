@@ -174,7 +174,14 @@ OPEN_SEEDS = [
     (97000463, [match_unrouted_loss(0, 17, 38)], "not traced"),
     (97000677, [DETOUR], "not traced"),
     (97000388, [match_stable_loss(31, 16, 1)], "not traced"),
-    (97000464, [r"the flow from node [89] to .*node 14 .* for over 12 s.*has no locator"], "not traced"),
+    (
+        97000464,
+        [
+            r"the flow from node [89] to .*node 14 .* for over 12 s.*has no locator",
+            r".*the flow from node 26 to the stable address of node 19 has lost every packet",
+        ],
+        "not traced",
+    ),
     (97000739, [match_stable_outage(23, 28)], "not traced"),
     (97000778, [REDUNDANT_IDENTITY], "not traced"),
     (97000776, [match_stable_outage(29, 8)], "not traced"),
