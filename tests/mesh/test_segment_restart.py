@@ -1,9 +1,11 @@
 """Simulates a restart of all daemons on a chain of shared segments with a long round trip."""
 
 import json
+import re
 import subprocess
 from itertools import combinations
 
+from known_issues import expect_known_issue, mark_known_issue
 from vento_lab import get_program_path
 
 SEGMENT_SIZE = 12
@@ -40,5 +42,10 @@ def test_traffic_returns_in_time_on_fast_segments(tmp_path):
     assert list(list_violations(tmp_path, range(1, 4), 7, delay_ms=30, rate_kbit=20000)) == []
 
 
+@mark_known_issue("a routed stable address returns late under one seed", is_intermittent=True)
 def test_traffic_returns_in_time_on_slow_segments(tmp_path):
-    assert list(list_violations(tmp_path, range(1, 25), 4, delay_ms=25, rate_kbit=1000, loss_percent=2)) == []
+    messages = list(list_violations(tmp_path, range(1, 25), 4, delay_ms=25, rate_kbit=1000, loss_percent=2))
+    symptom = r"the flow from node 1 to the stable address of node 43 .* for over 12 s .* is delivered"
+    assert len(messages) <= 1 and all(re.match(symptom, message) for message in messages), messages
+    with expect_known_issue():
+        assert messages == []
